@@ -104,7 +104,10 @@ final class Witnesses {
 
     /** Otherwise a quick restart would hold what a witness remembers of a replaced disk against this one. */
     private void saveTrustAtOnce() {
-        if (host != null && state == State.SETTLED && !hasSavedTrust && control.copy().saved() != null) {
+        if (host != null
+                && state == State.SETTLED
+                && !hasSavedTrust
+                && control.copy().saved() != null) {
             hasSavedTrust = true;
             save();
         }

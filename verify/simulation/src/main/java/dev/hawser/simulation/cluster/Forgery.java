@@ -1,6 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.TransactionId;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.values.CollectionKey;
@@ -13,6 +12,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;

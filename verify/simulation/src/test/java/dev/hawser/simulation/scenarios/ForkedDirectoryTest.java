@@ -1,12 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.server.peers.ToServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.world.Mailbox;
@@ -15,6 +14,7 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
@@ -201,14 +201,14 @@ class ForkedDirectoryTest {
                 .partition(
                         host -> List.of(cluster.server(3).host(), other.host()).contains(host),
                         host -> SimulatedServer.isServer(host)
-                                && !List.of(cluster.server(3).host(), other.host()).contains(host));
+                                && !List.of(cluster.server(3).host(), other.host())
+                                        .contains(host));
         passSeconds(5);
         put(gateway, "public", "notice");
         List.of(cluster.server(1), cluster.server(2), gateway).forEach(SimulatedServer::cutPower);
         mend.run();
         putBack(List.of(2), copies);
-        Runnable hear = cluster.meshes()
-                .tap((from, to, parcel) -> to.server() != 3 || !isAnOrderToForce(to, parcel));
+        Runnable hear = cluster.meshes().tap((from, to, parcel) -> to.server() != 3 || !isAnOrderToForce(to, parcel));
         force(other);
         passSeconds(5);
         hear.run();

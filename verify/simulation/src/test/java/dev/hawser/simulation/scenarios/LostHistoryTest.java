@@ -1,18 +1,19 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.simulation.cluster.Forgery;
-import dev.hawser.TransactionId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
@@ -208,7 +209,7 @@ class LostHistoryTest {
     private void moveYardToTheOtherGroup(SimulatedServer via) {
         admin(via, "move", Json.read("{\"share\": \"yard\", \"group\": 2}", Order.class));
         passSeconds(3);
-        assertThat(via.catalog().share("yard").group()).isEqualTo(2);
+        assertThat(via.catalog().share("yard")).returns(2, ShareEntry::group);
     }
 
     /** The gateway has seen an election that the process has missed, and no leader is left to say that nothing was lost. */
@@ -245,7 +246,8 @@ class LostHistoryTest {
         await(process.hawser().runAsync(tx -> slots(process).put(tx, "A-1", "MSKU1")));
         passSeconds(1);
         Runnable meet = cluster.network()
-                .partition(sleeper.host()::equals, host -> SimulatedServer.isServer(host) && !host.equals(sleeper.host()));
+                .partition(
+                        sleeper.host()::equals, host -> SimulatedServer.isServer(host) && !host.equals(sleeper.host()));
         sleeper.process().suspend(Micros.ofSeconds(600));
         cluster.jumpClock(cluster.stores().get(0).process(), Micros.ofSeconds(7_200));
         passSeconds(5);

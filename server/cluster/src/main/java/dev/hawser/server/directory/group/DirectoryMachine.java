@@ -1,13 +1,13 @@
 package dev.hawser.server.directory.group;
 
-import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Silence;
-import dev.hawser.kernel.runtime.Timer;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.Replica;

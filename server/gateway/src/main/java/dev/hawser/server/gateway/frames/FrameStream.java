@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.Collections;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
@@ -15,6 +14,7 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -81,7 +81,8 @@ public final class FrameStream {
         this.bookmarks = bookmarks;
         this.view = view;
         this.movedCopies = new MovedCopies(routes, bookmarks);
-        this.joins = new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
+        this.joins =
+                new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.function.Predicate;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Failed;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The opens of one session that wait for their shares to be ready. Frames of the other shares go on meanwhile. */
@@ -64,7 +64,14 @@ final class Joins {
         }
     }
 
-    Joins(Routes routes, Outlet outlet, ShareSet open, ShareSet aside, long beatMicros, Runnable wake, Predicate<ShareSet> mayBeSent) {
+    Joins(
+            Routes routes,
+            Outlet outlet,
+            ShareSet open,
+            ShareSet aside,
+            long beatMicros,
+            Runnable wake,
+            Predicate<ShareSet> mayBeSent) {
         this.mayBeSent = mayBeSent;
         this.routes = routes;
         this.outlet = outlet;

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.stream.Collectors;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps one session from building on a copy that its process may have from a share's former group. That group may have lost a part of

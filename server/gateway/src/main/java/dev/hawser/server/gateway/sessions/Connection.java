@@ -1,7 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.gateway.hub.Hub;
-import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
@@ -20,8 +18,10 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UnreadReplies;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -199,7 +199,8 @@ final class Connection implements Link.Listener {
         if (closedBecause != null && !(hello.operator() && admitsOperator(hello, closedBecause))) {
             return closedBecause;
         }
-        boolean isMadeUp = services.routes().isImpossible(hello.view()) && hello.bookmarks().isEmpty();
+        boolean isMadeUp = services.routes().isImpossible(hello.view())
+                && hello.bookmarks().isEmpty();
         if (isMadeUp || hello.shares().size() > Requests.MAX_SHARES) {
             return new Problem(Code.INVALID, "the view lies far in the future, or has too many shares");
         }

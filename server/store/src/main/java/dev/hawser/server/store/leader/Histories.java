@@ -1,18 +1,18 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.store.log.Command;
-import java.util.Objects;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.GroupState;
+import java.util.Objects;
 
 /**
  * Tells gateways whether what they and their processes have seen is still the group's history.
@@ -43,7 +43,8 @@ final class Histories {
             } else if (!state.holds(bookmark)) {
                 if (given.message() instanceof ToGroup.AskLatest ask) {
                     ifLost(bookmark, () -> context.sendToHub(server, new ToHub.Lost(context.group(), ask.round())));
-                } else if (given.message() instanceof ToGroup.Validate validate && validate.groups().size() > 1) {
+                } else if (given.message() instanceof ToGroup.Validate validate
+                        && validate.groups().size() > 1) {
                     voteNo(validate);
                 }
                 return false;
