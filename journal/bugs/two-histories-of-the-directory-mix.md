@@ -17,5 +17,5 @@ After a deliberate rollback, a single server that was not put back can stop the 
 **Test.** `ForkedDirectoryTest`, all of which failed before the fix. The first reproductions, `forked_directory` on real servers and `ForcedDirectoryTest`, no longer show. Two tests in `DirectoryTest` expected the very next id after a force. They now demand an id above all earlier ones, and the same list of shares. `Echoes` and `LateOrdersTest` read requests to the directory by hand, and follow their new layout.
 
 **Review.** A second person found two faults in stories, which are now in `ForkedDirectoryTest` and failed first. If the order to force missed the replica that won the election, the force was neither counted nor given its skip of ids, and a returning gateway
-then stopped the cluster. The replicas now tell each other of the order until it is logged. And former voters that had been removed could stop a healthy cluster, if they were started from copies that were made while it was off. They now stop alone.
+then stopped the cluster. The replicas now tell each other of the order until it is logged. Since a replica now also counts no forced vote without the order, the story repeats the order, and no longer depends on that. And former voters that had been removed could stop a healthy cluster, if they were started from copies that were made while it was off. They now stop alone.
 A stand-in that fetches the lost directory mixes nothing. By reading: if all the forced replicas restart before the era is logged, and can then elect without a second order, the force counts as a rollback, so that a server with lost versions stops the cluster.
