@@ -6,8 +6,18 @@ Reports: V1. Harm: lost data. State: fixed.
 
 **Cause.** The directory still knew of the move. Each group went by its word alone: the source dropped its copy, and the target started with nothing.
 
-**Fix.** `Salvage`. A group frees a copy only once the holder itself has said that it serves the share. A group that serves a share by an older move seals its copy. A holder that lacks the share asks all groups, and pulls the sealed copy of the latest move. Only if no whole copy is left does it go on with what it has, and logs an error: that is the loss of a part of its log, which the operator accepted.
+**Fix.** `Salvage`. A group frees a copy only once the holder itself has said that it serves the share. A group that serves a share by an older move seals its copy. A holder that lacks the share asks all groups, and pulls the sealed copy of the latest move. If there is none, it goes on from its own last whole pass. Without that the share stays unavailable, and `status` names it, until it is deleted.
 
 **Cost.** Two new messages between groups, and two commands of the log in place of `PlaceShare`. A source keeps its copy for one more round, or while the target is down. After a force, such a share may be unavailable until all groups have answered.
 
 **Test.** `LostMoveTest`. Three of its five stories failed before the fix, and the other two guard what was right. `DeletingTest` now sends the two new commands where it sent the old one. Both first reproductions now pass.
+
+**Review.** A second person broke the first fix in five ways. Each is mended, and has a story in `LostMoveTest` that failed before.
+
+- With no copy left, the share was served empty, or from a part of a pass, and `status` was silent.
+- A new leader confirmed a write to an old copy before its first tick, and then freed that copy. It now looks at the directory before it takes an attempt, and only at a version that was read after its start or its force.
+- A source that had lost its seal served the share while the target, which had it already, was down. What it confirmed meanwhile vanished. A forced source now seals every share that is leaving it.
+- A target kept writes that its source had lost, and a box ended in two slots. Pieces now have bookmarks, and such a target starts afresh.
+- A gateway stayed with a group that had set the share aside, and its commits timed out. The feed now shows that seal.
+
+That changes the messages of moves, the log, checkpoints and the servers' reports. A forced group serves nobody until the directory has answered, a share that is leaving it is unavailable until it has arrived, and a restarted replica takes no step in a move until it has read the directory.

@@ -11,3 +11,5 @@ Reports: K13 P8. Harm: wrong answer. State: fixed.
 **Cost.** Such a commit takes two groups, and needs group 1 to be up. A gateway refuses a commit as unavailable until its copy of the directory has the commit's groups. No format changes.
 
 **Test.** `OldIdInANewGroupTest`. Its four stories of honest ids failed before the fix, and three more show that a resolved or adopted id stays shut.
+
+**Review.** A second person broke it. While group 1 had a hot key, and so stamped its batches in the past, the witness took an honest snapshot for one from the future, and the call was refused as `INVALID`. A witness is now sent no snapshot, as it has no reads. `storedIdsCommitWhileTheWitnessLagsForAHotKey` failed before that. The witness was also read against parking, rechecks, withdrawals and adoptions, and nothing was found.

@@ -84,8 +84,18 @@ record GroupServices(
         }
 
         @Override
-        public List<ShareEntry> pursueMoves(Shares shares) {
-            return store.pursueMoves(shares);
+        public void onForced() {
+            store.onForced();
+        }
+
+        @Override
+        public void learn(Shares shares) {
+            store.learn(shares);
+        }
+
+        @Override
+        public List<ShareEntry> pursueMoves() {
+            return store.pursueMoves();
         }
 
         @Override

@@ -212,9 +212,10 @@ public sealed interface ToGroup extends Message {
      *
      * @param pass a random number that names the pass
      * @param since the target has all that was written up to this time
+     * @param cutAt where in the source's history the latest piece that the target has was cut
      * @param sealing whether the source should try to seal the share before it starts the pass
      */
-    record AskPiece(long pass, int share, int move, int target, long since, int number, boolean sealing)
+    record AskPiece(long pass, int share, int move, int target, long since, Bookmark cutAt, int number, boolean sealing)
             implements ToGroup {
         @Override
         public void write(ByteWriter out) {
@@ -223,20 +224,16 @@ public sealed interface ToGroup extends Message {
                     .writeVarint(share)
                     .writeVarint(move)
                     .writeVarint(target);
-            out.writeVarint(since).writeVarint(number).writeBoolean(sealing);
+            cutAt.write(out.writeVarint(since));
+            out.writeVarint(number).writeBoolean(sealing);
         }
     }
 
-    /**
-     * Answers {@code AskPiece}.
-     *
-     * @param index that of the source's log when the pass began. Pieces that differ in it are from different moments, as when two
-     *     leaders were asked
-     */
-    record Piece(long pass, long index, SharePiece piece) implements ToGroup {
+    /** Answers {@code AskPiece}. The pieces of one pass can have been cut at different moments, as when two leaders were asked. */
+    record Piece(long pass, SharePiece piece) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
-            piece.write(out.writeByte(18).writeLong(pass).writeVarint(index));
+            piece.write(out.writeByte(18).writeLong(pass));
         }
     }
 
@@ -270,8 +267,9 @@ public sealed interface ToGroup extends Message {
      *
      * @param serves whether the group serves the share, by that move or a later one
      * @param sealedBy the move for which the group keeps a whole, sealed copy, or 0 if it has none
+     * @param written whether anything was ever written to that copy
      */
-    record Holding(int share, int move, int group, boolean serves, int sealedBy) implements ToGroup {
+    record Holding(int share, int move, int group, boolean serves, int sealedBy, boolean written) implements ToGroup {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(51)
@@ -279,7 +277,7 @@ public sealed interface ToGroup extends Message {
                     .writeVarint(move)
                     .writeVarint(group)
                     .writeBoolean(serves)
-                    .writeVarint(sealedBy);
+                    .writeVarint(sealedBy).writeBoolean(written);
         }
     }
 
@@ -372,14 +370,15 @@ public sealed interface ToGroup extends Message {
                         in.readInt(),
                         in.readInt(),
                         in.readVarint(),
+                        Bookmark.read(in),
                         in.readInt(),
                         in.readBoolean());
-            case 18 -> new Piece(in.readLong(), in.readVarint(), SharePiece.read(in));
+            case 18 -> new Piece(in.readLong(), SharePiece.read(in));
             case 30 -> new Delete(in.readInt(), IdRanges.read(in));
             case 40 -> new Given(Bookmark.readList(in), read(in));
             case 41 -> new Judge(in.readInt(), in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             case 50 -> new AskHolding(in.readInt(), in.readInt(), in.readInt(), in.readInt());
-            case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt());
+            case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt(), in.readBoolean());
             case 60 -> new Recheck(in.readInt(), in.readInt(), Attempt.read(in));
             case 52 -> new CallOff(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);

@@ -1,5 +1,6 @@
 package dev.hawser.server.shares;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 
@@ -7,6 +8,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * A piece of a moving share, as its source sends it and its target logs it. The pieces of one <em>pass</em> are cut from one moment of the
  * share, and have all that was written after the time {@code since}.
  *
+ * @param cutAt how far the source's log had got at that moment
  * @param since 0 for a pass that has the whole share
  * @param number counts the pieces of the pass from 0
  * @param through the share's closed time at that moment, so whatever the pass lacks has a later time
@@ -16,7 +18,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 public record SharePiece(
         int share,
         int move,
-        int source,
+        Bookmark cutAt,
         long since,
         int number,
         boolean last,
@@ -24,15 +26,12 @@ public record SharePiece(
         boolean sealed,
         byte[] data) {
     public SharePiece ofMove(int other) {
-        return new SharePiece(share, other, source, since, number, last, through, sealed, data);
+        return new SharePiece(share, other, cutAt, since, number, last, through, sealed, data);
     }
 
     public void write(ByteWriter out) {
-        out.writeVarint(share)
-                .writeVarint(move)
-                .writeVarint(source)
-                .writeVarint(since)
-                .writeVarint(number);
+        cutAt.write(out.writeVarint(share).writeVarint(move));
+        out.writeVarint(since).writeVarint(number);
         out.writeBoolean(last).writeVarint(through).writeBoolean(sealed).writeBytes(data);
     }
 
@@ -40,7 +39,7 @@ public record SharePiece(
         return new SharePiece(
                 in.readInt(),
                 in.readInt(),
-                in.readInt(),
+                Bookmark.read(in),
                 in.readVarint(),
                 in.readInt(),
                 in.readBoolean(),

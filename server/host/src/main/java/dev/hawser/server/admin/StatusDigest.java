@@ -150,6 +150,12 @@ final class StatusDigest {
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
                 .forEach(group -> group.trouble().ifPresent(problems::add));
+        groups.stream()
+                .flatMap(group -> group.leadersReport().stream())
+                .flatMap(report -> report.lostShares().stream())
+                .map(share -> "no whole copy of share '%s' has survived the loss of its move, so it is unavailable. Restore a backup, or delete the share"
+                        .formatted(nameOf(share)))
+                .forEach(problems::add);
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());
             if (reply == null && server.standing() == ServerEntry.Standing.LEAVING) {

@@ -21,8 +21,11 @@ public interface GroupService {
     @Nullable
     GroupReport report();
 
+    /** Takes the directory's shares, by a version that is no older than the replica's start or its last force. */
+    default void learn(Shares shares) {}
+
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
-    default List<ShareEntry> pursueMoves(Shares shares) {
+    default List<ShareEntry> pursueMoves() {
         return List.of();
     }
 

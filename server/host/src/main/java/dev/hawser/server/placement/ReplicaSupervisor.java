@@ -52,7 +52,10 @@ final class ReplicaSupervisor {
     private long cpuMicrosAtPublishing;
     private long outageId;
     private int handOvers;
-    private boolean hasReadDirectory;
+    private int forces;
+
+    /** How often the replica had been forced when the directory was last read afresh, or -1. */
+    private int forcesAtReading = -1;
     private boolean stopping;
     private boolean closed;
 
@@ -76,8 +79,6 @@ final class ReplicaSupervisor {
         outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
         timer = loop.every(control.paths().silence().tickMicros(), this::tick);
-        // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
-        hasReadDirectory = group == Directory.GROUP;
         passOnFloor();
     }
 
@@ -111,6 +112,7 @@ final class ReplicaSupervisor {
         }
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
+        forces++;
         service.onForced();
         replica.forceRejoin();
     }
@@ -187,7 +189,7 @@ final class ReplicaSupervisor {
             }
             return;
         }
-        service.pursueMoves(directory.shares()).forEach(this::endMove);
+        service.pursueMoves().forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
@@ -203,12 +205,18 @@ final class ReplicaSupervisor {
     /** The server's own copy of the directory may be as old as the replica's files, so the first word is a fresh one. */
     void passOnFloor() {
         Directory directory = control.copy().latest();
-        if (!hasReadDirectory) {
+        int forcesSoFar = forces;
+        if (group != Directory.GROUP && forcesAtReading != forces) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
-                hasReadDirectory = true;
+                forcesAtReading = forcesSoFar;
                 passOnFloor();
             });
-        } else if (directory != null && !closed && mayElect.getAsBoolean()) {
+        } else if (directory != null && !closed) {
+            service.learn(directory.shares());
+        }
+        // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
+        boolean hasReadDirectory = group == Directory.GROUP || forcesAtReading >= 0;
+        if (hasReadDirectory && directory != null && !closed && mayElect.getAsBoolean()) {
             GroupEntry entry = directory.layout().group(group);
             replica.learn(entry.floor(), entry.wanted(), entry.holders());
         }

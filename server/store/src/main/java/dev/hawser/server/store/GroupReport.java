@@ -12,6 +12,7 @@ import java.util.List;
  * @param undecided the attempts that have been in doubt for a noticeable time, oldest first, up to a limit
  * @param hottest known to the leader only
  * @param slowHolders likewise
+ * @param lostShares the shares of which a force has left no whole copy, likewise
  */
 public record GroupReport(
         long last,
@@ -22,7 +23,8 @@ public record GroupReport(
         long denials,
         List<InDoubt> undecided,
         List<HotObject> hottest,
-        List<SlowHolder> slowHolders) {
+        List<SlowHolder> slowHolders,
+        List<Integer> lostShares) {
 
     /** An attempt that waits for the votes of other groups. */
     public record InDoubt(TxId id, List<Integer> groups, long ageMicros, boolean parked) {}

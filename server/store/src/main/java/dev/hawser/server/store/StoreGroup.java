@@ -47,6 +47,11 @@ public final class StoreGroup {
     private @Nullable Leader leader;
     private @Nullable Timer aging;
     private @Nullable Timer tidying;
+    private @Nullable Shares shares;
+
+    /** It is null from a force until the directory has been read afresh. A leader serves nobody meanwhile. */
+    private @Nullable List<ShareEntry> movingWhenForced = List.of();
+
     private long commits;
     private long denials;
     private long droppedBytesOfEarlierStates;
@@ -89,7 +94,7 @@ public final class StoreGroup {
         replica = started;
         context.heap().noteReplica(context.group(), state.heapUse());
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
-            if (leader != null) {
+            if (leader != null && movingWhenForced != null) {
                 leader.handle(server, message);
             }
         });
@@ -103,9 +108,23 @@ public final class StoreGroup {
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
+    /** Hears that an operator has forced the replica to vote, so that the group may lack the end of its log. */
+    public void onForced() {
+        movingWhenForced = null;
+    }
+
+    /** Takes the directory's shares, by a version that is no older than this replica's start or its last force. */
+    public void learn(Shares latest) {
+        shares = latest;
+        if (movingWhenForced == null) {
+            movingWhenForced = List.copyOf(latest.moving());
+            pursueMoves();
+        }
+    }
+
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
-    public List<ShareEntry> pursueMoves(Shares shares) {
-        return leader == null ? List.of() : leader.pursueMoves(shares);
+    public List<ShareEntry> pursueMoves() {
+        return leader == null || shares == null || movingWhenForced == null ? List.of() : leader.pursueMoves(shares, movingWhenForced);
     }
 
     public GroupReport report() {
@@ -127,7 +146,8 @@ public final class StoreGroup {
                 denials,
                 inDoubt,
                 hottest,
-                leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT));
+                leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT),
+ leader == null ? List.of() : leader.lostShares());
     }
 
     /** Returns the load that it has measured as the leader, once in each period, and otherwise null. */
@@ -244,6 +264,8 @@ public final class StoreGroup {
             stopLeading();
             leader = new Leader(context, state, tail, Objects.requireNonNull(replica), term);
             leader.start();
+            // Its first attempts must not reach a share whose move the log has lost.
+            pursueMoves();
         }
 
         @Override

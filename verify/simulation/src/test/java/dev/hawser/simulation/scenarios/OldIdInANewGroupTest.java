@@ -11,6 +11,9 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +76,27 @@ class OldIdInANewGroupTest {
         assertThat(add(minter, id)).isNotInstanceOf(Outcome.Committed.class);
 
         assertThat(count()).isEqualTo(1);
+    }
+
+    /** A group with a hot key stamps its batches in the past, so the witness may not have reached the attempt's snapshot. */
+    @Test
+    void storedIdsCommitWhileTheWitnessLagsForAHotKey() {
+        List<TransactionId> ids = Stream.generate(minter.hawser()::newTransactionId).limit(30).toList();
+        moveToANewGroup();
+        minter.close("share0");
+        for (int i = 0; i < 4; i++) {
+            keepRewriting(story.connect());
+        }
+        story.passMillis(1_000);
+
+        assertThat(ids.stream().map(id -> add(minter, id)).toList()).allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    private void keepRewriting(SimulatedClient client) {
+        var crane = client.share("share0").map("cranes", Integer.class);
+        client.when(
+                client.hawser().runAsync(tx -> crane.put(tx, "lifts", Objects.requireNonNullElse(crane.get(tx, "lifts"), 0) + 1)),
+                (outcome, failure) -> keepRewriting(client));
     }
 
     private void moveToANewGroup() {

@@ -115,7 +115,9 @@ final class Split {
         List<Encoded> messages = new ArrayList<>(groups.size());
         for (int group : groups) {
             List<Part> parts = groups.size() == 1 ? whole.parts() : withMentions(group);
-            var own = new Attempt(whole.id(), whole.number(), rank, whole.snapshot(), whole.heardThrough(), parts);
+            // No view need have waited for a mere witness, so the snapshot may lie beyond all its times.
+            long snapshot = parts.stream().allMatch(Part::isEmpty) && groups.size() > 1 ? 0 : whole.snapshot();
+            var own = new Attempt(whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts);
             Message message = readOnly
                     ? new ToGroup.Check(lane, own)
                     : new ToGroup.Validate(lane, groups, own, group == lastVoter);

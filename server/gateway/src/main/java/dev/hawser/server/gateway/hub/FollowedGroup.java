@@ -251,7 +251,7 @@ final class FollowedGroup {
         for (Seal seal : feed.seals()) {
             HeldShare share = shares.get(seal.share());
             if (share != null && seal.move() > share.tap().move()) {
-                leave(share.tap(), seal, share.isLive());
+                leave(share.tap(), seal, share.isLive() && seal.time() > 0);
             }
         }
         close(feed.closed());

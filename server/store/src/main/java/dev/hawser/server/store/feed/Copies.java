@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
@@ -90,20 +91,20 @@ public final class Copies {
                 ? state.moves().passFor(ask.share(), ask.move(), ask.since())
                 : null;
         if (pass != null) {
-            long index = state.index();
+            var cutAt = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
             var target = new Mailbox(server, Mailbox.Kind.GROUP, ask.target());
             open(ask.pass(), pass.copy(), pass.since(), (number, last, data) -> {
                 var piece = new SharePiece(
                         ask.share(),
                         ask.move(),
-                        context.group(),
+                        cutAt,
                         pass.since(),
                         number,
                         last,
                         pass.through(),
                         pass.sealed(),
                         data);
-                context.courier().send(target, new ToGroup.Piece(ask.pass(), index, piece));
+                context.courier().send(target, new ToGroup.Piece(ask.pass(), piece));
             });
         }
         onAsk(ask.pass(), ask.number());

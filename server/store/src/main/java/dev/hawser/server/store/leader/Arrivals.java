@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
@@ -72,7 +73,7 @@ final class Arrivals {
         private ToGroup.@Nullable AskPiece asked;
 
         private boolean logging;
-        private long index;
+        private Bookmark cutAt = Bookmark.none(0);
         private long askedAtMicros;
         private long patienceMicros = context.settings().askForVotesMicros();
         private int repeats;
@@ -127,7 +128,7 @@ final class Arrivals {
             repeats = 0;
             passBeganAtMicros = context.nowMicros();
             ask(new ToGroup.AskPiece(
-                    pass, share, salvages ? wanted.sealedBy() : move, context.group(), since, 0, caughtUp));
+                    pass, share, salvages ? wanted.sealedBy() : move, context.group(), since, place.cutAt(), 0, caughtUp));
         }
 
         private void ask(ToGroup.AskPiece ask) {
@@ -151,10 +152,10 @@ final class Arrivals {
                 callOff("a heap has become full while it was being copied");
             }
             // In all these cases the next tick starts another pass.
-            if ((piece.number() > 0 && message.index() != index) || lacksRoom || (callingOff && !piece.sealed())) {
+            if ((piece.number() > 0 && !piece.cutAt().equals(cutAt)) || lacksRoom || (callingOff && !piece.sealed())) {
                 return;
             }
-            index = message.index();
+            cutAt = piece.cutAt();
             logging = true;
             batcher.log(new Command.TakePiece(piece.ofMove(move)), Haste.NEXT, unused -> onLogged(ask, piece));
         }
@@ -175,7 +176,7 @@ final class Arrivals {
             }
             if (!piece.last()) {
                 ask(new ToGroup.AskPiece(
-                        ask.pass(), share, ask.move(), ask.target(), ask.since(), piece.number() + 1, false));
+                        ask.pass(), share, ask.move(), ask.target(), ask.since(), ask.cutAt(), piece.number() + 1, false));
                 return;
             }
             int pieces = piece.number() + 1;

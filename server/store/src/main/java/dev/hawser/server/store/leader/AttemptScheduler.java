@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.store.safety.Moves;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
@@ -41,6 +42,7 @@ final class AttemptScheduler {
     private final Turns turns;
     private final VoteExchange exchange;
     private final Departures departures;
+    private final Salvage salvage;
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
@@ -56,6 +58,7 @@ final class AttemptScheduler {
             Turns turns,
             VoteExchange exchange,
             Departures departures,
+            Salvage salvage,
             HotKeys hotKeys,
             HotObjects hotObjects) {
         this.hotKeys = hotKeys;
@@ -66,6 +69,7 @@ final class AttemptScheduler {
         this.turns = turns;
         this.exchange = exchange;
         this.departures = departures;
+        this.salvage = salvage;
         this.hotObjects = hotObjects;
         validator = new Validator(state);
         effort = new Effort(state);
@@ -149,7 +153,7 @@ final class AttemptScheduler {
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
-            answer.accept(voter.onReadOnly(attempt, indexAtArrival));
+            answer.accept(salvage.turnsAway(attempt) ? new Vote.No(Moves.MOVED.denial()) : voter.onReadOnly(attempt, indexAtArrival));
         });
     }
 
@@ -215,7 +219,7 @@ final class AttemptScheduler {
             waiting.add(request);
             return;
         }
-        Obstacle absence = state.moves().absenceIn(request.attempt);
+        Obstacle absence = salvage.turnsAway(request.attempt) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
         if (hopeless != null) {
             batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));

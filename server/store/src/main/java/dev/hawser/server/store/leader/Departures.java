@@ -61,6 +61,10 @@ final class Departures {
     }
 
     void onAsk(int server, ToGroup.AskPiece ask) {
+        if (ask.number() == 0 && ask.since() > 0 && !state.holds(ask.cutAt())) {
+            startAfreshIfLost(server, ask);
+            return;
+        }
         noteCopying(ask);
         // Writers wait for the last pass, so that must not be a whole copy.
         Moves.Pass pass = ask.sealing() ? moves.passFor(ask.share(), ask.move(), ask.since()) : null;
@@ -76,6 +80,17 @@ final class Departures {
             recheck();
         } else {
             copies.onAsk(server, ask);
+        }
+    }
+
+    /** The target may have writes that this group has lost, which no later pass would take back. A deposed leader cannot tell, and stays silent. */
+    private void startAfreshIfLost(int server, ToGroup.AskPiece ask) {
+        if (!batcher.isFull()) {
+            batcher.log(null, Haste.LINGER, unused -> {
+                if (!state.holds(ask.cutAt())) {
+                    onAsk(server, new ToGroup.AskPiece(ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false));
+                }
+            });
         }
     }
 

@@ -98,7 +98,7 @@ public final class Leader {
         salvage = new Salvage(context, state.moves(), batcher);
         moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals, salvage);
         scheduler =
-                new AttemptScheduler(context, state, voter, batcher, turns, exchange, departures, hotKeys, hotObjects);
+                new AttemptScheduler(context, state, voter, batcher, turns, exchange, departures, salvage, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
 
         latestTimes = new LatestTimes(context, state);
@@ -195,9 +195,9 @@ public final class Leader {
     }
 
     /** See {@link MoveOrders#pursue}. */
-    public List<ShareEntry> pursueMoves(Shares shares) {
+    public List<ShareEntry> pursueMoves(Shares shares, List<ShareEntry> movingWhenForced) {
         deleter.forgetMovesOf(shares.deleted());
-        return moveOrders.pursue(shares);
+        return moveOrders.pursue(shares, movingWhenForced);
     }
 
     /** Returns the batch that the log is about to hand back. */
@@ -226,6 +226,11 @@ public final class Leader {
     /** Returns the load since it was last taken, or null if that was less than the period ago. */
     public @Nullable Load takeLoad(long periodMicros) {
         return context.nowMicros() - meter.sinceMicros() < periodMicros ? null : meter.take(context.nowMicros());
+    }
+
+    /** See {@link Salvage#lostShares}. */
+    public List<Integer> lostShares() {
+        return List.copyOf(salvage.lostShares());
     }
 
     public List<GroupReport.HotObject> hottest(int limit) {

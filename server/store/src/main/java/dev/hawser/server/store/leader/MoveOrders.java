@@ -31,11 +31,12 @@ final class MoveOrders {
     /**
      * Takes the next steps. It must be called at every tick.
      *
+     * @param movingWhenForced see {@link Salvage#pursue}
      * @return the shares whose moves have ended with them in this group, which the directory should be told
      */
-    List<ShareEntry> pursue(Shares shares) {
+    List<ShareEntry> pursue(Shares shares, List<ShareEntry> movingWhenForced) {
         List<ShareEntry> missed = missedIn(shares);
-        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed));
+        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed, movingWhenForced));
         for (ShareEntry share : shares.moving()) {
             if (share.movingTo() == group && !missed.contains(share)) {
                 wanted.add(new Arrivals.Wanted(share.id(), share.moves() + 1, share.group(), 0));
@@ -46,7 +47,8 @@ final class MoveOrders {
         for (ShareEntry share : shares.moving()) {
             int move = share.moves() + 1;
             Moves.Place place = moves.placeOf(share.id());
-            if (place.move() == move && place.stage() == Moves.Stage.HERE) {
+            // A share without a whole copy cannot move, and could not be deleted while it waited to.
+            if ((place.move() == move && place.stage() == Moves.Stage.HERE) || salvage.lostShares().contains(share.id())) {
                 ended.add(share);
             } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
                 batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);

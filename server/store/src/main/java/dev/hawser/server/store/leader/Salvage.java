@@ -1,5 +1,9 @@
 package dev.hawser.server.store.leader;
 
+import java.util.Collections;
+import java.util.TreeSet;
+import java.util.Set;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
@@ -21,7 +25,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>So a group frees its copy only once the holder itself has said that it serves the share. A group that serves the share by an older
  * move seals its copy. And a holder that lacks the share asks all groups for their sealed copies, and takes the one of the latest move.
- * Only if there is none does it go on with what it has.
+ * If there is none, it goes on from its own last whole pass. A part of a pass could hold half of a commit, and an empty share would hide
+ * the loss, so without a whole copy the share stays unavailable until it is deleted.
+ *
+ * <p>A forced group may also have lost the seal of a move of whose end the directory has yet to hear. The target then serves the share
+ * already, so the group seals its copy at once, and the move must finish.
  */
 final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -33,28 +41,59 @@ final class Salvage {
     /** For each share that is being looked for, what the groups have answered. */
     private final Map<Integer, Map<Integer, ToGroup.Holding>> answersByShare = new HashMap<>();
 
+    /** The moves that must have taken shares from this group, or will, though its log may still have it serve them. */
+    private final Map<Integer, Integer> leavingBy = new HashMap<>();
+
+    private final Set<Integer> lost = new TreeSet<>();
+
     Salvage(GroupContext context, Moves moves, Batcher batcher) {
         this.context = context;
         this.moves = moves;
         this.batcher = batcher;
     }
 
-    /** Takes the shares whose last moves the log lacks, at every tick, and returns the copies to pull. */
-    List<Arrivals.Wanted> pursue(List<ShareEntry> missed) {
+    /**
+     * Takes the next steps, at every tick, and returns the copies to pull.
+     *
+     * @param missed the shares whose last moves the log lacks
+     * @param movingWhenForced the shares that were moving when this replica was last forced
+     */
+    List<Arrivals.Wanted> pursue(List<ShareEntry> missed, List<ShareEntry> movingWhenForced) {
+        leavingBy.clear();
         answersByShare.keySet().retainAll(missed.stream().map(ShareEntry::id).collect(Collectors.toSet()));
+        lost.retainAll(answersByShare.keySet());
         List<Arrivals.Wanted> wanted = new ArrayList<>();
         for (ShareEntry share : missed) {
             if (moves.lacks(share.id(), share.moves(), false)) {
-                batcher.log(
-                        new Command.SetShareAside(
-                                share.id(), share.moves(), share.group(), share.firstGroup() == context.group()),
-                        Haste.NEXT,
-                        Batcher.Callback.NONE);
+                setAside(share, share.moves(), share.group());
             } else {
                 lookFor(share, wanted);
             }
         }
+        for (ShareEntry share : movingWhenForced) {
+            if (share.group() == context.group() && !leavingBy.containsKey(share.id()) && moves.mayLeave(share.id(), share.moves() + 1)) {
+                setAside(share, share.moves() + 1, share.movingTo());
+            }
+        }
         return wanted;
+    }
+
+    /** Tells whether the attempt touches a share that is about to be set aside, where whatever it did could be lost. */
+    boolean turnsAway(Attempt attempt) {
+        return !leavingBy.isEmpty() && Moves.touches(attempt, share -> moves.lacks(share, leavingBy.getOrDefault(share, 0), false));
+    }
+
+    /** Returns the shares of which no group has a whole copy. */
+    Set<Integer> lostShares() {
+        return Collections.unmodifiableSet(lost);
+    }
+
+    private void setAside(ShareEntry share, int move, int holder) {
+        leavingBy.put(share.id(), move);
+        batcher.log(
+                new Command.SetShareAside(share.id(), move, holder, share.firstGroup() == context.group()),
+                Haste.NEXT,
+                Batcher.Callback.NONE);
     }
 
     private void lookFor(ShareEntry share, List<Arrivals.Wanted> wanted) {
@@ -68,9 +107,13 @@ final class Salvage {
         // A group that serves it has taken it over by a move of which the directory has yet to hear.
         answers.values().removeIf(answer -> answer.move() != share.moves() || answer.serves());
         int source = context.group();
-        int sealedBy = moves.sealedBy(share.id());
+        // A copy that was never written may be all that a group without any log can offer, so it comes last.
+        boolean keepsWrites = moves.keepsWritesOf(share.id());
+        int sealedBy = keepsWrites ? moves.sealedBy(share.id()) : 0;
+        boolean leftEmpty = moves.sealedBy(share.id()) == share.moves();
         for (ToGroup.Holding answer : answers.values()) {
-            if (answer.sealedBy() > sealedBy) {
+            leftEmpty |= answer.sealedBy() == share.moves();
+            if (answer.written() && answer.sealedBy() > sealedBy) {
                 source = answer.group();
                 sealedBy = answer.sealedBy();
             }
@@ -88,16 +131,15 @@ final class Salvage {
             return;
         }
         if (source != context.group()) {
+            lost.remove(share.id());
             wanted.add(new Arrivals.Wanted(share.id(), share.moves(), source, sealedBy));
             return;
         }
-        if (sealedBy == 0) {
-            LOG.error(
-                    "No whole copy of '{}' has survived, and group {} goes on with what it has of it",
-                    share.name(),
-                    context.group());
+        if (sealedBy > 0 || moves.placeOf(share.id()).whole() || (leftEmpty && !keepsWrites)) {
+            batcher.log(new Command.ReviveShare(share.id(), share.moves()), Haste.NEXT, Batcher.Callback.NONE);
+        } else if (lost.add(share.id())) {
+            LOG.error("No whole copy of '{}' has survived, so it stays unavailable until it is deleted", share.name());
         }
-        batcher.log(new Command.ReviveShare(share.id(), share.moves()), Haste.NEXT, Batcher.Callback.NONE);
     }
 
     /** Asks whether the holder serves a share of which this group keeps a copy. */
@@ -123,7 +165,7 @@ final class Salvage {
                 context.sendToGroup(
                         ask.asker(),
                         new ToGroup.Holding(
-                                ask.share(), ask.move(), context.group(), serves, moves.sealedBy(ask.share())));
+                                ask.share(), ask.move(), context.group(), serves, moves.sealedBy(ask.share()), moves.keepsWritesOf(ask.share())));
             }
         });
     }

@@ -151,7 +151,9 @@ public final class Applier {
         } else if (command instanceof Command.FreeShare free) {
             state.moves.free(free.share(), free.move());
         } else if (command instanceof Command.SetShareAside aside) {
-            state.moves.setAside(aside.share(), aside.move(), aside.holder(), aside.firstGroup());
+            if (state.moves.setAside(aside.share(), aside.move(), aside.holder(), aside.firstGroup())) {
+                seals.add(new Seal(aside.share(), aside.move(), aside.holder(), 0));
+            }
         } else if (command instanceof Command.ReviveShare revive) {
             state.moves.revive(revive.share(), revive.move());
         }

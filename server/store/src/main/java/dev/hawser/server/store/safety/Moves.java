@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Moves {
     private static final Place NEVER_MOVED = new Place(Stage.HERE, 0, 0, 0, 0);
-    private static final Obstacle MOVED = new Obstacle(Denial.of(Denial.Reason.MOVED), false);
+    public static final Obstacle MOVED = new Obstacle(Denial.of(Denial.Reason.MOVED), false);
 
     /** What a group has to do with a share. */
     public enum Stage {
@@ -61,18 +62,26 @@ public final class Moves {
      * @param otherGroup the source of a share that is arriving, and the group that was left with one that is gone
      * @param time an arriving share has all that was written up to this time, and one that is gone was sealed at it
      * @param index for a share that has arrived, the index of the feed just before that
+     * @param cutAt for an arriving share, where in the source's history its latest piece was cut
+     * @param whole whether that piece ended a pass, so that the objects are those of one moment
      */
-    public record Place(Stage stage, int move, int otherGroup, long time, long index) {
+    public record Place(Stage stage, int move, int otherGroup, long time, long index, Bookmark cutAt, boolean whole) {
+        Place(Stage stage, int move, int otherGroup, long time, long index) {
+            this(stage, move, otherGroup, time, index, Bookmark.none(0), false);
+        }
+
         void write(ByteWriter out) {
             out.writeEnum(stage)
                     .writeVarint(move)
                     .writeVarint(otherGroup)
                     .writeVarint(time)
                     .writeVarint(index);
+            cutAt.write(out);
+            out.writeBoolean(whole);
         }
 
         static Place read(ByteReader in) {
-            return new Place(in.readEnum(Stage.values()), in.readInt(), in.readInt(), in.readVarint(), in.readVarint());
+            return new Place(in.readEnum(Stage.values()), in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), Bookmark.read(in), in.readBoolean());
         }
     }
 
@@ -174,7 +183,7 @@ public final class Moves {
         }
         invariant(state.shares.get(share) == null, "share %s arrives in a group that serves it", share);
         if (piece.since() == 0 && piece.number() == 0) {
-            place = new Place(Stage.ARRIVING, piece.move(), piece.source(), 0, 0);
+            place = new Place(Stage.ARRIVING, piece.move(), piece.cutAt().group(), 0, 0);
             places.put(share, place);
             inTransit.put(share, new ShareObjects());
         }
@@ -194,7 +203,7 @@ public final class Moves {
             // A pass from a deposed leader may reach less far than the last, and its first piece already brings older
             // objects.
             long through = piece.last() ? piece.through() : Math.min(place.time, piece.through());
-            places.put(share, new Place(Stage.ARRIVING, piece.move(), piece.source(), through, 0));
+            places.put(share, new Place(Stage.ARRIVING, piece.move(), place.otherGroup, through, 0, piece.cutAt(), piece.last()));
         }
     }
 
@@ -233,17 +242,25 @@ public final class Moves {
                 : place.move < move && place.stage == Stage.HERE;
     }
 
-    /** Returns the move for which the group keeps a whole, sealed copy of the share, or 0. A copy that was never written does not count. */
+    /** Returns the move for which the group keeps a whole, sealed copy of the share, or 0. */
     public int sealedBy(int share) {
         Place place = placeOf(share);
-        ShareObjects objects = inTransit.get(share);
-        return place.stage == Stage.GONE && objects != null && objects.lastWrite() > 0 ? place.move : 0;
+        return place.stage == Stage.GONE && inTransit.get(share) != null ? place.move : 0;
     }
 
-    /** Seals a share that the group serves by an older move than this. Its copy may be the only one left. No feed shows that seal. */
-    void setAside(int share, int move, int holder, boolean firstGroup) {
+    /** Tells whether the group keeps a copy of the share, without serving it, to which anything was ever written. */
+    public boolean keepsWritesOf(int share) {
+        ShareObjects objects = inTransit.get(share);
+        return objects != null && objects.lastWrite() > 0;
+    }
+
+    /** Seals a share that the group serves by an older move than this. Its copy may be the only one left.
+     *
+     * @return whether it did
+     */
+    boolean setAside(int share, int move, int holder, boolean firstGroup) {
         if (!lacks(share, move, false) || preparedOn(share).findAny().isPresent()) {
-            return;
+            return false;
         }
         int arrivedBy = placeOf(share).move;
         if (arrivedBy > 0 || firstGroup) {
@@ -253,9 +270,10 @@ public final class Moves {
             state.shares.remove(share);
             places.put(share, new Place(Stage.GONE, 0, holder, 0, 0));
         }
+        return true;
     }
 
-    /** Goes on with whatever is left of the share, as a group that has lost its log does with all others. */
+    /** Goes on with the copy that the group keeps of the share, or else with an empty one. */
     void revive(int share, int move) {
         if (!lacks(share, move, true) || lacks(share, move, false)) {
             return;

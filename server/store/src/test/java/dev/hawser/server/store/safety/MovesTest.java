@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -175,7 +176,7 @@ class MovesTest {
         for (Iterator<byte[]> chunks = pass.copy().chunksAfter(pass.since(), 1); chunks.hasNext(); number++) {
             byte[] data = chunks.next();
             to.apply(new Command.TakePiece(new SharePiece(
-                    SHARE, move, 1, pass.since(), number, !chunks.hasNext(), pass.through(), pass.sealed(), data)));
+                    SHARE, move, Bookmark.none(1), pass.since(), number, !chunks.hasNext(), pass.through(), pass.sealed(), data)));
         }
         return number;
     }
