@@ -11,3 +11,5 @@ Reports: C17. Harm: wrong answer. State: fixed.
 **Cost.** An attempt with adds is read once more in validation.
 
 **Test.** `CounterRangeTest`, all of which failed before the fix. `CollectionsTest.aCounterDoesNotWrapAround`, and the same story in `collections.test.ts`.
+
+**Review.** A second person read `Escrow` against prepared adds of both signs, and puts between adds, and found nothing.

@@ -1,6 +1,6 @@
 # A force empties a share that had just moved, and deletes the copy that survived
 
-Reports: V1. Harm: lost data. State: fixed.
+Reports: V1. Harm: lost data. State: partly fixed.
 
 **How it showed.** A share with 100 objects moved, the ends of all logs were damaged, and the groups were forced. The share was then empty, though all three disks had held it.
 
@@ -21,3 +21,7 @@ Reports: V1. Harm: lost data. State: fixed.
 - A gateway stayed with a group that had set the share aside, and its commits timed out. The feed now shows that seal.
 
 That changes the messages of moves, the log, checkpoints and the servers' reports. A forced group serves nobody until the directory has answered, a share that is leaving it is unavailable until it has arrived, and a restarted replica takes no step in a move until it has read the directory.
+
+**Still open.** Only a running replica remembers that it was forced. If the group's leader has restarted before it could seal, or never got the order, the third case remains. `LostMoveTest.norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory` is expected to fail. No fix has been tried. Next, let the directory note the force in the entries of the shares that are moving, before any replica is told.
+
+**For users.** If a group is forced while a share is leaving it and the target is down, and its leader restarts just then or misses the order, commits to that share can be lost when the target returns; so start the target first.

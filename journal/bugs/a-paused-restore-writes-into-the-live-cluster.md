@@ -11,3 +11,5 @@ Reports: S2. Harm: lost data. State: fixed.
 **Cost.** One round of the directory for each block. Whoever begins to restore the wrong file must make the cluster anew.
 
 **Test.** `BackupTest.aRestoreThatWasPausedWritesNothingOnceAnotherHasOpenedTheCluster`, which failed before the fix. The first reproduction now passes.
+
+**Review.** A second person read the change for a pause before and after the confirmation, and found nothing.

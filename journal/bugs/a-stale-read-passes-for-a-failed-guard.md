@@ -1,6 +1,6 @@
 # A stale read is reported as a failed guard
 
-Reports: C1 P3. Harm: wrong answer. State: fixed.
+Reports: C1 P3. Harm: wrong answer. State: partly fixed.
 
 **How it showed.** A body read in one group which slot to update in another. When the box had just moved, it was aborted as `GUARD_FAILED`, though the guard holds in every serial order. That needed no fault if the group of the read voted last.
 
@@ -11,3 +11,7 @@ Reports: C1 P3. Harm: wrong answer. State: fixed.
 **Cost.** Two new messages between servers. One more round for such a no, unless all other groups voted yes. While a group that was read is down, the call is refused, where it was aborted.
 
 **Test.** `FinalNoTest`, whose two stories with a stale read failed before the fix, and three new cases in `CommitsTest`. The simulation's `Model.rejected` now demands fresh reads of an abort. With that alone, 7 of the seeds 1 to 300 failed, and with the fix none. On real processes, with 29 pauses of a leader, 7,750 calls committed and none was aborted.
+
+**Review.** A second person read the recheck against repeated noes, two noes, withdrawals and the witness, and found nothing. A guard that truly fails beside a hot key may end as a conflict, which is true too. One sibling is open: a body that a stale read has led to a share which has since been deleted throws `ShareDeletedException`, though a rerun would commit. It showed with the two shares in one group and in two. `FinalNoTest.aBodyThatAStaleReadHasLedToADeletedShareRunsAgain` is expected to fail. No fix has been tried. Next, let both clients run a body that read other shares once more when they have heard of the deletion, as what it then throws is checked like any exception.
+
+**For users.** A transaction that chose a share by a stale read can throw `ShareDeletedException`, with nothing written, where running it again would have used another share.

@@ -11,3 +11,5 @@ Reports: X6 S5. Harm: security. State: fixed.
 **Cost.** A late copy of an old attempt is denied as `ABANDONED`, and not for its first reason. No format changes.
 
 **Test.** `LedgerTest.anIdThatIsDeniedWithoutEndCostsNoMoreEachTime`, which ran out of its 20 s before the fix. On a real server, 40,000 denials of one id now took no longer than those of many ids.
+
+**Review.** A second person read the rule for outdated attempts against deposed leaders, prepared attempts, adopters and forgetting, and the digest against a replica without one. Nothing was found.

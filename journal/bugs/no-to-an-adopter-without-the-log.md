@@ -11,3 +11,5 @@ Reports: S1. Harm: lost data. State: fixed.
 **Cost.** None.
 
 **Test.** `AdoptionAtADeposedLeaderTest`, the first reproduction. All five of its cases failed before the fix.
+
+**Review.** A second person read every answer that a leader gives without its log, against the witness and the new rule for outdated attempts, and found none that a later entry undoes.

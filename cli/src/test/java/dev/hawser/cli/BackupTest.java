@@ -1,5 +1,7 @@
 package dev.hawser.cli;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -446,6 +448,23 @@ class BackupTest {
             Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(20)).writeTo(file);
 
             assertThat(manifest.shares()).contains("call/399").doesNotContain("call/0");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/deletions-prevent-backups.md", withExceptions = AssertionError.class)
+    void aBackupIsTakenWhileAShareComesAndGoesBetweenAnyTwoLists() {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            application.create("yard");
+            Hawser overtaken = spying(cluster.connect(), call -> {
+                if (call.equals("admin")) {
+                    application.create("call");
+                    application.delete("call");
+                }
+            });
+
+            assertThatCode(() -> Cut.take(overtaken, Duration.ofSeconds(2))).doesNotThrowAnyException();
         }
     }
 

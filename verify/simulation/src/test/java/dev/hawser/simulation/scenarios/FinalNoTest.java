@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.AbortReason;
@@ -14,6 +15,9 @@ import dev.hawser.simulation.cluster.Wiretap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import dev.hawser.Share;
+import java.util.Map;
+import java.util.Objects;
 
 /** A register in one group always names the slot, in another, that holds a box. So no update of that slot can truly fail. */
 class FinalNoTest {
@@ -77,6 +81,27 @@ class FinalNoTest {
         mend.run();
 
         assertAbortedAtOnce(story.await(adding), AbortReason.OUT_OF_BOUNDS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-stale-read-passes-for-a-failed-guard.md", withExceptions = AssertionError.class)
+    void aBodyThatAStaleReadHasLedToADeletedShareRunsAgain() {
+        story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", "share2")));
+        story.passMillis(500);
+        Map<String, Share> handles = Map.of("share2", weigher.share("share2"), YARD, weigher.share(YARD));
+        Runnable mend = Wiretap.lose(
+                story.cluster,
+                (to, message) -> message instanceof ToGroup.Validate validate && validate.attempt().parts().size() > 1);
+        var noting = weigher.hawser().runAsync(tx -> {
+            Objects.requireNonNull(handles.get(register(weigher).require(tx, "ship"))).queue("notes", String.class).append(tx, "weighed");
+        });
+        story.passMillis(20);
+        story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", YARD)));
+        story.await(mover.hawser().deleteAsync("share2"));
+        mend.run();
+        story.passMillis(3_000);
+
+        assertThat(noting).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
     }
 
     private static void assertAbortedAtOnce(Outcome<?> outcome, AbortReason reason) {

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -168,6 +169,31 @@ class LostMoveTest {
         loseAndForce(List.of(stores.get(1)));
         assertThat(Objects.requireNonNull(story.gateway().catalog().share(SHARE)).isMoving()).isTrue();
 
+        assertNothingIsLostWhenTheTargetReturns();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-force-empties-a-share-that-had-moved.md", withExceptions = AssertionError.class)
+    void norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory() {
+        SimulatedServer source = stores.get(1);
+        saveDisksOf(2);
+        loseTargetAsTheShareArrives();
+        writer.process().kill();
+        oldDisks.values().forEach(source::swapDisk);
+        source.start();
+        story.passMillis(3_000);
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> from != source.id() || to.number() != 0 || to.kind() != Mailbox.Kind.GROUP);
+        force(List.of(source));
+        story.passMillis(2_000);
+        source.kill();
+        mend.run();
+        source.start();
+        restartGateway();
+
+        assertNothingIsLostWhenTheTargetReturns();
+    }
+
+    private void assertNothingIsLostWhenTheTargetReturns() {
         var early = openForAWhile();
         early.ifPresent(client -> add(client, 10));
         stores.get(2).start();
