@@ -20,6 +20,8 @@ Reports: V1. Harm: lost data. State: partly fixed.
 - A target kept writes that its source had lost, and a box ended in two slots. Pieces now have bookmarks, and such a target starts afresh.
 - A gateway stayed with a group that had set the share aside, and its commits timed out. The feed now shows that seal.
 
+`MovingShareTest` expected a target without its log to serve the share empty. It now demands that `status` names the share, and then makes the same checks on the share made anew.
+
 That changes the messages of moves, the log, checkpoints and the servers' reports. A forced group serves nobody until the directory has answered, a share that is leaving it is unavailable until it has arrived, and a restarted replica takes no step in a move until it has read the directory.
 
 **Still open.** Only a running replica remembers that it was forced. If the group's leader has restarted before it could seal, or never got the order, the third case remains. `LostMoveTest.norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory` is expected to fail. No fix has been tried. Next, let the directory note the force in the entries of the shares that are moving, before any replica is told.

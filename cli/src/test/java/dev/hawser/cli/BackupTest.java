@@ -1,9 +1,8 @@
 package dev.hawser.cli;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -53,6 +52,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
     private static final ClusterPlan SMALL = ClusterPlan.servers(1).groups(2);

@@ -83,7 +83,8 @@ public final class Cut {
                     .filter(share -> !staying.contains(share.name()))
                     .toList();
             boolean metDeletion = dying.isPresent() || listing.deletions() - before.deletions() != leaving.size();
-            // A list of several pages may have counted a deletion that it does not show, which would make up for one of an unlisted share.
+            // A list of several pages may have counted a deletion that it does not show, which would make up for one of
+            // an unlisted share.
             metDeletion |= before.shares().size() >= ShareListing.PAGE && !leaving.isEmpty();
             if (dying.isPresent() || listing.deletions() != before.deletions()) {
                 listedAtNanos = System.nanoTime();

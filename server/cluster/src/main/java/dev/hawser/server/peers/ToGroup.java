@@ -277,7 +277,8 @@ public sealed interface ToGroup extends Message {
                     .writeVarint(move)
                     .writeVarint(group)
                     .writeBoolean(serves)
-                    .writeVarint(sealedBy).writeBoolean(written);
+                    .writeVarint(sealedBy)
+                    .writeBoolean(written);
         }
     }
 
@@ -378,7 +379,8 @@ public sealed interface ToGroup extends Message {
             case 40 -> new Given(Bookmark.readList(in), read(in));
             case 41 -> new Judge(in.readInt(), in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             case 50 -> new AskHolding(in.readInt(), in.readInt(), in.readInt(), in.readInt());
-            case 51 -> new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt(), in.readBoolean());
+            case 51 ->
+                new Holding(in.readInt(), in.readInt(), in.readInt(), in.readBoolean(), in.readInt(), in.readBoolean());
             case 60 -> new Recheck(in.readInt(), in.readInt(), Attempt.read(in));
             case 52 -> new CallOff(in.readInt(), in.readInt());
             default -> throw new MalformedException("unknown kind of message to a group: " + kind);

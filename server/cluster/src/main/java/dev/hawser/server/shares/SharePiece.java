@@ -1,8 +1,8 @@
 package dev.hawser.server.shares;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
 
 /**
  * A piece of a moving share, as its source sends it and its target logs it. The pieces of one <em>pass</em> are cut from one moment of the

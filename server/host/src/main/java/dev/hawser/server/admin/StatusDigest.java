@@ -153,8 +153,9 @@ final class StatusDigest {
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())
                 .flatMap(report -> report.lostShares().stream())
-                .map(share -> "no whole copy of share '%s' has survived the loss of its move, so it is unavailable. Restore a backup, or delete the share"
-                        .formatted(nameOf(share)))
+                .map(share ->
+                        "no whole copy of share '%s' has survived the loss of its move, so it is unavailable. Restore a backup, or delete the share"
+                                .formatted(nameOf(share)))
                 .forEach(problems::add);
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());

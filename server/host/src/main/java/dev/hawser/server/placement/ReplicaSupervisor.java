@@ -56,6 +56,7 @@ final class ReplicaSupervisor {
 
     /** How often the replica had been forced when the directory was last read afresh, or -1. */
     private int forcesAtReading = -1;
+
     private boolean stopping;
     private boolean closed;
 

@@ -124,7 +124,9 @@ public final class StoreGroup {
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves() {
-        return leader == null || shares == null || movingWhenForced == null ? List.of() : leader.pursueMoves(shares, movingWhenForced);
+        return leader == null || shares == null || movingWhenForced == null
+                ? List.of()
+                : leader.pursueMoves(shares, movingWhenForced);
     }
 
     public GroupReport report() {
@@ -147,7 +149,7 @@ public final class StoreGroup {
                 inDoubt,
                 hottest,
                 leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT),
- leader == null ? List.of() : leader.lostShares());
+                leader == null ? List.of() : leader.lostShares());
     }
 
     /** Returns the load that it has measured as the leader, once in each period, and otherwise null. */

@@ -1,10 +1,10 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
+import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
@@ -12,12 +12,12 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import dev.hawser.Share;
-import java.util.Map;
-import java.util.Objects;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A register in one group always names the slot, in another, that holds a box. So no update of that slot can truly fail. */
 class FinalNoTest {
@@ -84,16 +84,21 @@ class FinalNoTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-stale-read-passes-for-a-failed-guard.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/a-stale-read-passes-for-a-failed-guard.md",
+            withExceptions = AssertionError.class)
     void aBodyThatAStaleReadHasLedToADeletedShareRunsAgain() {
         story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", "share2")));
         story.passMillis(500);
         Map<String, Share> handles = Map.of("share2", weigher.share("share2"), YARD, weigher.share(YARD));
         Runnable mend = Wiretap.lose(
                 story.cluster,
-                (to, message) -> message instanceof ToGroup.Validate validate && validate.attempt().parts().size() > 1);
+                (to, message) -> message instanceof ToGroup.Validate validate
+                        && validate.attempt().parts().size() > 1);
         var noting = weigher.hawser().runAsync(tx -> {
-            Objects.requireNonNull(handles.get(register(weigher).require(tx, "ship"))).queue("notes", String.class).append(tx, "weighed");
+            Objects.requireNonNull(handles.get(register(weigher).require(tx, "ship")))
+                    .queue("notes", String.class)
+                    .append(tx, "weighed");
         });
         story.passMillis(20);
         story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", YARD)));

@@ -1,21 +1,18 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.ReadContext;
-import dev.hawser.kernel.wire.Message;
-import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.peers.ToLane;
-import dev.hawser.server.peers.Vote;
-import java.util.Optional;
-import java.util.stream.Stream;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.Vote;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -23,9 +20,12 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups go on without the ends of their logs, while the directory knows of the moves that those held. */
 class LostMoveTest {
@@ -146,7 +146,8 @@ class LostMoveTest {
         moveBox(writer, "A-1");
         saveDisksOf(2);
         moveBox(writer, "A-2");
-        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece ask && ask.sealing());
+        Runnable mend =
+                Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece ask && ask.sealing());
         order(3);
         stores.get(2).kill();
         mend.run();
@@ -159,7 +160,8 @@ class LostMoveTest {
         restartGateway();
 
         SimulatedClient restarted = story.connect(SHARE);
-        assertThat(slotsOfTheBox(restarted, restarted.hawser().snapshot())).containsExactly(early.isPresent() ? "A-3" : "A-1");
+        assertThat(slotsOfTheBox(restarted, restarted.hawser().snapshot()))
+                .containsExactly(early.isPresent() ? "A-3" : "A-1");
     }
 
     @Test
@@ -167,13 +169,17 @@ class LostMoveTest {
         saveDisksOf(2);
         loseTargetAsTheShareArrives();
         loseAndForce(List.of(stores.get(1)));
-        assertThat(Objects.requireNonNull(story.gateway().catalog().share(SHARE)).isMoving()).isTrue();
+        assertThat(Objects.requireNonNull(story.gateway().catalog().share(SHARE))
+                        .isMoving())
+                .isTrue();
 
         assertNothingIsLostWhenTheTargetReturns();
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-force-empties-a-share-that-had-moved.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/a-force-empties-a-share-that-had-moved.md",
+            withExceptions = AssertionError.class)
     void norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory() {
         SimulatedServer source = stores.get(1);
         saveDisksOf(2);
@@ -182,7 +188,9 @@ class LostMoveTest {
         oldDisks.values().forEach(source::swapDisk);
         source.start();
         story.passMillis(3_000);
-        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> from != source.id() || to.number() != 0 || to.kind() != Mailbox.Kind.GROUP);
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> from != source.id() || to.number() != 0 || to.kind() != Mailbox.Kind.GROUP);
         force(List.of(source));
         story.passMillis(2_000);
         source.kill();
@@ -207,7 +215,8 @@ class LostMoveTest {
     void aSourceThatHasLostAMoveConfirmsNoAttemptThatReachesItAsItTakesOffice() {
         var late = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
-        var unused = writer.hawser().runAsync(tx -> writer.share(SHARE).counter("boxes").add(tx, 10));
+        var unused = writer.hawser()
+                .runAsync(tx -> writer.share(SHARE).counter("boxes").add(tx, 10));
         saveDisksOf(2);
         writer.process().kill();
         story.passMillis(5_000);
@@ -284,11 +293,14 @@ class LostMoveTest {
 
     private static List<String> slotsOfTheBox(SimulatedClient client, ReadContext context) {
         var slots = client.share(SHARE).map("slots", String.class);
-        return Stream.of("A-1", "A-2", "A-3").filter(slot -> slots.containsKey(context, slot)).toList();
+        return Stream.of("A-1", "A-2", "A-3")
+                .filter(slot -> slots.containsKey(context, slot))
+                .toList();
     }
 
     private List<String> problems(SimulatedClient client) {
-        return Json.read(story.await(client.hawser().adminAsync("status", "{}")), ClusterStatus.class).problems();
+        return Json.read(story.await(client.hawser().adminAsync("status", "{}")), ClusterStatus.class)
+                .problems();
     }
 
     private static long count(SimulatedClient client) {

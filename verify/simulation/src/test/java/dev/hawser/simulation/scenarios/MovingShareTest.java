@@ -318,9 +318,29 @@ class MovingShareTest {
         story.recoverAndJudge(sender, witness, writer);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {SOURCE, TARGET})
-    void aGroupThatIsForcedToGoOnWithoutItsLogTakesTheDirectorysWordForTheMove(int group) {
+    @Test
+    void aSourceThatIsForcedToGoOnWithoutItsLogTakesTheDirectorysWordForTheMove() {
+        Scenario lone = loseTheLogAfterAMove(SOURCE);
+
+        assertTakesCommitsAndMoves(lone);
+    }
+
+    @Test
+    void aTargetThatIsForcedToGoOnWithoutItsLogServesTheShareOnlyOnceItIsMadeAnew() {
+        Scenario lone = loseTheLogAfterAMove(TARGET);
+        SimulatedClient console = lone.cluster.newClient(0);
+        lone.passMillis(1_000);
+        assertThat(lone.await(console.hawser().adminAsync("status", "{}"))).contains("no whole copy of share");
+
+        lone.await(console.hawser().deleteAsync(MOVING));
+        lone.await(console.hawser().createAsync(List.of(MOVING)));
+        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, TARGET))));
+        lone.passMillis(1_000);
+
+        assertTakesCommitsAndMoves(lone);
+    }
+
+    private static Scenario loseTheLogAfterAMove(int group) {
         var lone = new Scenario(1, 4, 3);
         lone.connect();
         SimulatedClient console = lone.cluster.newClient(0);
@@ -335,14 +355,18 @@ class MovingShareTest {
         lone.gateway().kill();
         lone.gateway().start();
         lone.cluster.awaitReady();
+        return lone;
+    }
 
+    private void assertTakesCommitsAndMoves(Scenario lone) {
+        SimulatedClient console = lone.cluster.newClient(0);
         var writer = new Writer(lone, List.of(MOVING));
         writer.repeat("add", tx -> writer.share(MOVING).counter("n").add(tx, 1));
         lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, SOURCE))));
         lone.passMillis(1_000);
         writer.stop();
         lone.passMillis(100);
-        assertThat(lone.gateway().catalog().share(MOVING_ID))
+        assertThat(lone.gateway().catalog().share(MOVING))
                 .extracting(ShareEntry::group)
                 .isEqualTo(SOURCE);
         assertThat(count(writer.client, "n")).isEqualTo(writer.commits).isPositive();

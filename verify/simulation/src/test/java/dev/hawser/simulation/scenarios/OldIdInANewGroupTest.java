@@ -81,7 +81,8 @@ class OldIdInANewGroupTest {
     /** A group with a hot key stamps its batches in the past, so the witness may not have reached the attempt's snapshot. */
     @Test
     void storedIdsCommitWhileTheWitnessLagsForAHotKey() {
-        List<TransactionId> ids = Stream.generate(minter.hawser()::newTransactionId).limit(30).toList();
+        List<TransactionId> ids =
+                Stream.generate(minter.hawser()::newTransactionId).limit(30).toList();
         moveToANewGroup();
         minter.close("share0");
         for (int i = 0; i < 4; i++) {
@@ -95,7 +96,9 @@ class OldIdInANewGroupTest {
     private void keepRewriting(SimulatedClient client) {
         var crane = client.share("share0").map("cranes", Integer.class);
         client.when(
-                client.hawser().runAsync(tx -> crane.put(tx, "lifts", Objects.requireNonNullElse(crane.get(tx, "lifts"), 0) + 1)),
+                client.hawser()
+                        .runAsync(tx ->
+                                crane.put(tx, "lifts", Objects.requireNonNullElse(crane.get(tx, "lifts"), 0) + 1)),
                 (outcome, failure) -> keepRewriting(client));
     }
 

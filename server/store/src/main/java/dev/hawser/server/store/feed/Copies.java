@@ -1,8 +1,8 @@
 package dev.hawser.server.store.feed;
 
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;

@@ -128,7 +128,14 @@ final class Arrivals {
             repeats = 0;
             passBeganAtMicros = context.nowMicros();
             ask(new ToGroup.AskPiece(
-                    pass, share, salvages ? wanted.sealedBy() : move, context.group(), since, place.cutAt(), 0, caughtUp));
+                    pass,
+                    share,
+                    salvages ? wanted.sealedBy() : move,
+                    context.group(),
+                    since,
+                    place.cutAt(),
+                    0,
+                    caughtUp));
         }
 
         private void ask(ToGroup.AskPiece ask) {
@@ -176,7 +183,14 @@ final class Arrivals {
             }
             if (!piece.last()) {
                 ask(new ToGroup.AskPiece(
-                        ask.pass(), share, ask.move(), ask.target(), ask.since(), ask.cutAt(), piece.number() + 1, false));
+                        ask.pass(),
+                        share,
+                        ask.move(),
+                        ask.target(),
+                        ask.since(),
+                        ask.cutAt(),
+                        piece.number() + 1,
+                        false));
                 return;
             }
             int pieces = piece.number() + 1;

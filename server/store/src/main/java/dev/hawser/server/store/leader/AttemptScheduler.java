@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.store.safety.Moves;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
@@ -16,6 +15,7 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.safety.Effort;
 import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Moves;
 import dev.hawser.server.store.safety.Validator;
 import dev.hawser.server.store.safety.Voter;
 import dev.hawser.server.store.turns.HotKeys;
@@ -153,7 +153,10 @@ final class AttemptScheduler {
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
-            answer.accept(salvage.turnsAway(attempt) ? new Vote.No(Moves.MOVED.denial()) : voter.onReadOnly(attempt, indexAtArrival));
+            answer.accept(
+                    salvage.turnsAway(attempt)
+                            ? new Vote.No(Moves.MOVED.denial())
+                            : voter.onReadOnly(attempt, indexAtArrival));
         });
     }
 
@@ -219,7 +222,8 @@ final class AttemptScheduler {
             waiting.add(request);
             return;
         }
-        Obstacle absence = salvage.turnsAway(request.attempt) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
+        Obstacle absence =
+                salvage.turnsAway(request.attempt) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
         if (hopeless != null) {
             batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));

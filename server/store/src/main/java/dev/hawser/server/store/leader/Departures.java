@@ -88,7 +88,10 @@ final class Departures {
         if (!batcher.isFull()) {
             batcher.log(null, Haste.LINGER, unused -> {
                 if (!state.holds(ask.cutAt())) {
-                    onAsk(server, new ToGroup.AskPiece(ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false));
+                    onAsk(
+                            server,
+                            new ToGroup.AskPiece(
+                                    ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false));
                 }
             });
         }

@@ -97,8 +97,8 @@ public final class Leader {
                 context.group(), context.roster()::groupCount, context.loop().random(), context.nowMicros());
         salvage = new Salvage(context, state.moves(), batcher);
         moveOrders = new MoveOrders(context.group(), state.moves(), batcher, arrivals, salvage);
-        scheduler =
-                new AttemptScheduler(context, state, voter, batcher, turns, exchange, departures, salvage, hotKeys, hotObjects);
+        scheduler = new AttemptScheduler(
+                context, state, voter, batcher, turns, exchange, departures, salvage, hotKeys, hotObjects);
         feeds = new Feeds(context, state, tail, batcher::pledge);
 
         latestTimes = new LatestTimes(context, state);

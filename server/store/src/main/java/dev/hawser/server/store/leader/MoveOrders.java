@@ -48,7 +48,8 @@ final class MoveOrders {
             int move = share.moves() + 1;
             Moves.Place place = moves.placeOf(share.id());
             // A share without a whole copy cannot move, and could not be deleted while it waited to.
-            if ((place.move() == move && place.stage() == Moves.Stage.HERE) || salvage.lostShares().contains(share.id())) {
+            if ((place.move() == move && place.stage() == Moves.Stage.HERE)
+                    || salvage.lostShares().contains(share.id())) {
                 ended.add(share);
             } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
                 batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);

@@ -1,8 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import java.util.Collections;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
@@ -11,10 +8,13 @@ import dev.hawser.server.store.leader.Batcher.Haste;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Moves;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +71,9 @@ final class Salvage {
             }
         }
         for (ShareEntry share : movingWhenForced) {
-            if (share.group() == context.group() && !leavingBy.containsKey(share.id()) && moves.mayLeave(share.id(), share.moves() + 1)) {
+            if (share.group() == context.group()
+                    && !leavingBy.containsKey(share.id())
+                    && moves.mayLeave(share.id(), share.moves() + 1)) {
                 setAside(share, share.moves() + 1, share.movingTo());
             }
         }
@@ -80,7 +82,8 @@ final class Salvage {
 
     /** Tells whether the attempt touches a share that is about to be set aside, where whatever it did could be lost. */
     boolean turnsAway(Attempt attempt) {
-        return !leavingBy.isEmpty() && Moves.touches(attempt, share -> moves.lacks(share, leavingBy.getOrDefault(share, 0), false));
+        return !leavingBy.isEmpty()
+                && Moves.touches(attempt, share -> moves.lacks(share, leavingBy.getOrDefault(share, 0), false));
     }
 
     /** Returns the shares of which no group has a whole copy. */
@@ -165,7 +168,12 @@ final class Salvage {
                 context.sendToGroup(
                         ask.asker(),
                         new ToGroup.Holding(
-                                ask.share(), ask.move(), context.group(), serves, moves.sealedBy(ask.share()), moves.keepsWritesOf(ask.share())));
+                                ask.share(),
+                                ask.move(),
+                                context.group(),
+                                serves,
+                                moves.sealedBy(ask.share()),
+                                moves.keepsWritesOf(ask.share())));
             }
         });
     }

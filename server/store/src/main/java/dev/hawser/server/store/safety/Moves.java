@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -9,6 +8,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;
@@ -81,7 +81,14 @@ public final class Moves {
         }
 
         static Place read(ByteReader in) {
-            return new Place(in.readEnum(Stage.values()), in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), Bookmark.read(in), in.readBoolean());
+            return new Place(
+                    in.readEnum(Stage.values()),
+                    in.readInt(),
+                    in.readInt(),
+                    in.readVarint(),
+                    in.readVarint(),
+                    Bookmark.read(in),
+                    in.readBoolean());
         }
     }
 
@@ -203,7 +210,9 @@ public final class Moves {
             // A pass from a deposed leader may reach less far than the last, and its first piece already brings older
             // objects.
             long through = piece.last() ? piece.through() : Math.min(place.time, piece.through());
-            places.put(share, new Place(Stage.ARRIVING, piece.move(), place.otherGroup, through, 0, piece.cutAt(), piece.last()));
+            places.put(
+                    share,
+                    new Place(Stage.ARRIVING, piece.move(), place.otherGroup, through, 0, piece.cutAt(), piece.last()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.wire.Bookmark;
 import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.SharePiece;
@@ -176,7 +176,15 @@ class MovesTest {
         for (Iterator<byte[]> chunks = pass.copy().chunksAfter(pass.since(), 1); chunks.hasNext(); number++) {
             byte[] data = chunks.next();
             to.apply(new Command.TakePiece(new SharePiece(
-                    SHARE, move, Bookmark.none(1), pass.since(), number, !chunks.hasNext(), pass.through(), pass.sealed(), data)));
+                    SHARE,
+                    move,
+                    Bookmark.none(1),
+                    pass.since(),
+                    number,
+                    !chunks.hasNext(),
+                    pass.through(),
+                    pass.sealed(),
+                    data)));
         }
         return number;
     }
