@@ -11,3 +11,5 @@ Reports: found while checking the fixes for K6 and R3. Harm: hang. State: fixed.
 **Cost.** None. If the directory's answer is lost, or the server restarts in the moment between that answer and its first write, the founder still counts as incomplete until it has caught up.
 
 **Test.** `LateFounderTest`, which failed before the fix.
+
+**Review.** A second person read the change, and found no fault. The harsh seeds 1000001072 and 1000001083, in which an added group had got no leader, pass.

@@ -12,3 +12,5 @@ which could not be written before the command was committed. The way out, a new 
 **Cost.** None.
 
 **Test.** `MovingTest.aColdStartGoesOnThoughMembersChangedInsideALongCommandAcrossTheLibrarysSnapshot`, which failed before the fix. It takes the place of the seed, which tells another story since the messages changed.
+
+**Review.** A second person only ran storms. 4,000 new seeds of each kind of storm ended with a leader and with every replica caught up.

@@ -11,3 +11,5 @@ Reports: R12. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `MovingTest.aLearnerThatIsAddedAgainCatchesUpThoughAnOldAcknowledgementComesLate`, which failed before the fix. It takes the place of the seed, which tells another story since the messages changed.
+
+**Review.** A second person read the change, and found no fault. 4,000 new seeds of each kind of storm ended with a leader and with every replica caught up.

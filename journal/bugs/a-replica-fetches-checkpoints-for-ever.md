@@ -11,9 +11,10 @@ so that the log takes twice as long to fill, and doubles that at each further fa
 The first version went on until every follower had caught up. A server that was merely slow then held its group back, which `SlowLeaderTest` and `HotHandoffTest` showed.
 
 **Cost.** While a replica is in that state, its group's commits wait for their turn: by the shipped numbers some milliseconds for each batch, and 100 ms at most. A fetch that outlasts 100,000 entries at that slowest pace, which is nearly three hours, or a
-log of four times the usual size at 5 MB/s, still never ends. The shipped sizes were not tried.
+log of four times the usual size at 5 MB/s, still never ends.
 
 **Test.** `OvertakenCheckpointTest`, the first reproduction, which failed before the fix.
 
 **Review.** The leader also slowed its log for a follower that was only 10 ms late, if that got through a checkpoint and needed the next between two ticks. `HotHandoffTest.aSlowGroupBesideItDoesNotSlowTheHandoff` then failed for about half of six
 seeds that were tried. The leader now also looks when it makes an offer, and all six give what they gave before the fix.
+Another person tried the shipped limits of the log, with 4,000 small commits a second and a checkpoint of 20 MB that took 80 s to fetch. The group slowed to 2,000 and then 1,000 commits a second, and the replica was admitted after three minutes.

@@ -11,3 +11,5 @@ Reports: K46. Harm: hang. State: fixed.
 **Cost.** None. If a group is forced while its replicas know only an older floor, its next cold start may need one more force, which loses nothing.
 
 **Test.** `RejoiningTest.aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce`, which failed before the fix.
+
+**Review.** A second person read the change beside the later rule that a force skips terms, and found no clash. The skip begins at the floor's term.
