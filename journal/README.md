@@ -66,6 +66,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [compiler](compiler.md) | Why is a server slow for seconds at anything new? |
 | [object-versions](object-versions.md) | How can a form say "only if unchanged", when copies keep no versions? |
 | [beside-applications](beside-applications.md) | How does the client live with an application's Netty, Micrometer and Spring? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Did mending the bugs of 022522e1 make Hawser slower? |
 | **Operating** | |
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [versions](versions.md) | How do we know that a format has changed? |
