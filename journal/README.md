@@ -79,6 +79,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [models](models.md) | What does trying every order of events find, that random faults do not? |
 | [rig](rig.md) | What do torture and audit share, and what stays apart? |
 | [review](review.md) | What did reading find that the simulation did not? |
+| [changed-tests](changed-tests.md) | Which fault tests and judges changed with the fixes, and are they as strict? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [verifying-0.2.0](verifying-0.2.0.md) | How was release 0.2.0 checked? |

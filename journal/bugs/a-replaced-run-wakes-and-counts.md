@@ -1,6 +1,6 @@
 # A frozen server wakes beside its stand-in, and both sides of a split confirm commits
 
-Reports: K1 P1. Harm: lost data. State: fixed.
+Reports: K1 P1. Harm: lost data. State: partly fixed.
 
 **How it showed.** A server froze, and a stand-in with its id caught up. The network split, with one of the two on each side, and the old one woke. Each side had a majority, and two clients got the same free slot.
 
@@ -23,3 +23,10 @@ On real servers, with an empty and with a copied folder for the stand-in, only o
 And after a force had dropped the entry that admitted an old run, that run's vote elected a second leader. A replica now starts over when a candidate's log shows that it has missed a force.
 Four more stories in `TwinTest` failed before that, as did one seed in 400 of the new `StormTest.noConfirmedCommandIsLostIfOnlySoundReplicasAreForced`. The same hole for founders was [closed with their own fix](new-group-never-starts.md). The first reproduction on real servers, `WokenTwinTest`, passes.
 Two stories in `RaftTest` and one in `RejoiningTest` forced one replica alone, which `force-rejoin` never does. They now give the order to both that run, and assert the same.
+
+**Review.** A third person broke the rule for forced runs with a second force. Each order makes a replica trust every forced run anew, up to the admissions that its log has then, and so also a run of an earlier force that a stand-in has replaced since.
+If that run wakes on one side of a split, it elects a second leader, and commits that were confirmed after the second force are lost. `TwinTest.suchARunElectsNobodyAfterASecondForce` is expected to fail, and the same story without the second order passes. It was not tried on real servers.
+No fix has been tried. Next, give each order a number, let a forced run's messages carry it, and count only the runs of the latest order.
+By reading only: a replica tells that it has missed a force by a gap of 1,000 terms, and two histories that were each forced can lie closer than that.
+
+**For users.** If a server freezes during a `force-rejoin`, gets a stand-in, and wakes during a network split after a second `force-rejoin`, confirmed commits can be lost; so end the old process before starting a stand-in.

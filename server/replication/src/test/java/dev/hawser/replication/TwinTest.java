@@ -8,6 +8,7 @@ import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.message.Message;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that was taken for dead, and got a stand-in, wakes. The history fails a story if a confirmed command is lost. */
 class TwinTest {
@@ -146,6 +147,18 @@ class TwinTest {
     }
 
     @Test
+    void suchARunElectsNobodyAfterALaterOutage() {
+        assertItElectsNobodyAfterAnOutage(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-replaced-run-wakes-and-counts.md", withExceptions = AssertionError.class)
+    void suchARunElectsNobodyAfterASecondForce() {
+        assertItElectsNobodyAfterAnOutage(
+                () -> cluster.nodes().forEach(node -> node.replica().forceRejoin()));
+    }
+
+    @Test
     void aRunThatWasFrozenWithAnOrderToForceItElectsNobodyBesideItsStandIn() {
         cluster.node(3).restart();
         cluster.network().isolate(3);
@@ -185,6 +198,24 @@ class TwinTest {
 
         cluster.commit(1);
         cluster.awaitCaughtUp(2);
+    }
+
+    private void assertItElectsNobodyAfterAnOutage(Runnable duringTheOutage) {
+        replaceAForcedRun();
+        cluster.network().isolate(1);
+        cluster.network().isolate(2);
+        cluster.runMillis(1_000);
+        duringTheOutage.run();
+        cluster.network().heal();
+        cluster.commit(1);
+        cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
+        int besideTwin = cluster.awaitLeader().id() == 2 ? 1 : 2;
+
+        split(besideTwin, 3 - besideTwin);
+        cluster.commit(5);
+        cluster.runMillis(8_000);
+
+        assertThat(cluster.node(besideTwin).status().leader()).isZero();
     }
 
     /** The group is forced while server 3 is cut off, and that one then freezes. */

@@ -51,9 +51,9 @@ class RecoveryUnderLoadTest {
 
         writers.resetScore();
         List<Long> chases = timesOf(message -> message instanceof ToGroup.Detour);
-        story.passMillis(10_000);
+        story.passMillis(2_000);
 
-        assertThat(writers.commits()).isGreaterThan(200);
+        assertThat(writers.commits()).isGreaterThan(40);
         assertThat(chases.size()).isLessThan(writers.commits() / 10);
     }
 

@@ -1,0 +1,57 @@
+# Changed tests
+
+When a fault test fails, the system is mended, and not the test. A test may change only if it was wrong, and the new one must be as strict. This page lists the fault tests and judges whose
+demands, timing or workload changed while the [bugs](bugs/README.md) were fixed, with the verdict of a reader who wrote none of the changes. Verdicts are from reading the changes, unless they say what was run.
+Not listed are new cases, and changes that only follow a new signature, message layout or version number.
+
+## Put back
+
+| Test | The change | Verdict |
+|---|---|---|
+| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow` | It measured for 10 s instead of 2 s, at the same rate. | Looser, as a longer run dilutes a burst of chases. It passes with its old limits, and has them again. |
+| `MoveThatFillsTheHeapTest` | It wrote 60 s after the order, where the first reproduction waited 300 s. | Stricter about recovery, but blind to a heap that fills later. It now writes at both times, and passes. |
+
+## Looser, because the system now does something else
+
+| Test | The change | Verdict |
+|---|---|---|
+| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It repeats the order that missed a replica. | The old story was not wrong, and with one order it fails: the directory stays stopped. That is a [cost in availability](bugs/a-replaced-run-wakes-and-counts.md) of a fix for lost commits. The story no longer shows that replicas tell each other of an order. |
+| `LongMoveTest`, the busy share | It accepts a move that is called off. | It still allows no failed transaction. That such a share does not move is the [fix's cost](bugs/a-move-fails-the-writers-of-a-busy-share.md). |
+| The simulation's `Port` | A deletion may fail because it has spared a new share of the name. | Bounded: once for each deletion that had no answer, and the old share must then be gone. |
+| `ConnectionHealthTest` | A degraded view counts as up for 10 s instead of 2 s. | The old limit was itself a reported bug. A connected view that stands still must now be down too. |
+| `ConnectionTest.theWrongClusterAtEveryAddressEndsTheConnectionForGood` | One wrong address no longer ends the connection. | The old test demanded the bug. Both cases are now tested. |
+| `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
+| The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message. It sends more kinds of others than before. |
+
+## As strict
+
+| Test | The change | Verdict |
+|---|---|---|
+| `RaftTest.aCandidateLearnsTheTermOfAVoterThatRefusesItsPoll` | Both running replicas get the order to force. | That is what `force-rejoin` does. With the remedy taken out, the test still fails. |
+| `RaftTest.aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand` | The same. | The same demand. It was not run without its remedy. |
+| `RaftTest`'s hand-made disks | They have a log beside the checkpoint. | A checkpoint alone now counts as damage, which has its own test. |
+| `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops` | Both replicas get the order, and the loss may take 6 s instead of 3 s. | That time belongs to the setup, as a force now waits for better logs. The demand is unchanged. |
+| `MovingTest`, two stories of new disks, and `DirectoryTest`, two of an absentee | They replace two voters instead of one. | The old setup was a move that is now refused, which has its own test. The demands are unchanged. |
+| `DirectoryTest`, ids after a force | Any higher id will do, instead of the next. | A force now skips ids. The list of shares is checked too. |
+| `LostHistoryTest.putBack` | The gateways are out of reach until the elections are over. | Otherwise they would stop the groups, and the stories would not meet an unnoticed loss. The demands are unchanged. |
+| `LostFilesTest.logsThatHaveLostTheirOldestSegmentsStopAQuietGroup` | The quiet group has commits and a checkpoint first. | The same demand. It was also run with the old workload, and passes. |
+| `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
+| `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |
+| `ViewsTest` and `OutcomesTest` in Java | The scripted gateway confirms the view before a second open returns. A bound is denied with its own reason. | The same demands. |
+| `ThreadsTest.anInterruptEndsAWaitAsTheDeadlineWould` | It interrupts once the view is fresh. | The old test demanded an answer that nothing had checked. |
+| `VersionsTest`, two edits of a list | They add an element instead of swapping one. | They demanded a loss of fields. The swap has its own test. |
+| `frames.test.ts` | A live query is first told that it has no result. | The list of results is still exact, and has no half of a commit. |
+| `transactions.test.ts` | A long label is refused instead of cut. The limit on items is tried with two counts. | The old case of items is kept, and the refusal is tested. |
+| `shortcuts.test.ts`, a new token | It dials `wss:`. | A token is no longer sent in the clear. The same demand. |
+| `DeletingTest`, `ApplierTest`, `LateOrdersTest`, `ForgeryTest` | They follow new commands, a new reason, a new layout and a new file. | The same demands. |
+
+## Stricter
+
+| Test or judge | The change |
+|---|---|
+| `MovingShareTest`, a forced target | It demanded that the share be served empty, which hid the loss. Now `status` must name the share, and the old checks follow on the share made anew. The source's story is as it was. |
+| `LostMoveTest`, `OutlivedReplicaTest`, `LostFilesTest` | Their stories share helpers, and have more cases. |
+| `DeletedShareTest` and `deleted-share.test.ts` | A commit whose verdict was lost must be reported, and may no longer end unknown at once. |
+| The audit's `Aftermath`, `Service` and `DoctoredRecordTest` | Two excuses for failed calls are gone. The pilots also probe old handles. |
+| The simulation's `Model` | An abort for a guard must rest on fresh reads. |
+| The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
