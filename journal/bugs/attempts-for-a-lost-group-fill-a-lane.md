@@ -11,3 +11,5 @@ Reports: K8. Harm: hang. State: fixed.
 **Cost.** A call that outlasts an outage learns its verdict with its next resend, up to 2 s after the group is back.
 
 **Test.** `LateRefusalsTest.attemptsWhoseCallersHaveGivenUpDoNotShutOthersOutOfAHealthyGroup`, which is the first reproduction, and failed before the fix.
+
+**Review.** A second person saw the test pass, and tried nothing else.

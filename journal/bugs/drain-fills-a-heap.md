@@ -11,3 +11,5 @@ Reports: H4. Harm: hang. State: fixed.
 **Cost.** A drain or a removal may now wait for room, or use a worse zone. Heartbeats have a new field.
 
 **Test.** `BoundedMemoryTest.aDrainDoesNotMakeTheClusterFull`, which failed before the fix, and `aDrainWaitsWhileNoOtherStoreHasRoomAndTheStatusSaysSo`.
+
+**Review.** A second person reran the first reproduction on real servers. Six stores were at 30%. The drain ended, no store was above 40%, and a new object was taken.

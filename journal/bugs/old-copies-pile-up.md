@@ -11,3 +11,5 @@ Reports: L1 X11. Harm: crash. State: fixed.
 **Cost.** A slow link whose shares change by more than the budget during its download must start again, and may never finish while that goes on. It used to finish if the server survived.
 
 **Test.** `BoundedMemoryTest.subscribersOnSlowLinksDoNotEachPinAnOldCopyAndAllGetTheirsInTheEnd`. Its first form had 12 MB live in a heap of 8 MB before the fix. It measures what a simulated server keeps alive by following its references (`LiveBytes`). `slowSubscribersOfAShareThatHardlyChangesAllKeepTheirSessions` guards the other side.
+
+**Review.** A second person reran both first reproductions on real servers of 512 MB, and none died. With 20 slow subscribers the most that was seen live was 270 MB. After 43 readers that gave no receipts, 190 MB were live. Whether slow subscribers can be sent away for ever was not tried.

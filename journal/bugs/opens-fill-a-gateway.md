@@ -11,3 +11,5 @@ Reports: K28. Harm: crash. State: fixed.
 **Cost.** An open or a backup that would take a gateway past 70% of its heap now fails. It may have succeeded before.
 
 **Test.** `BoundedMemoryTest.theSharesThatAGatewayIsAskedToOpenFit`, which failed before the fix.
+
+**Review.** A second person read the change, and saw its test pass. It has not been tried on a real server. Copies may take more of the heap than [the data that has ended one](remembered-deletes-overrun-a-full-heap.md), so try that next.

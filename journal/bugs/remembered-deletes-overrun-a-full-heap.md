@@ -1,6 +1,6 @@
 # Remembered deletes overrun a heap that is called full
 
-Reports: X8 K29. Harm: crash. State: fixed.
+Reports: X8 K29. Harm: crash. State: partly fixed.
 
 **How it showed.** Each commit deleted 2,000 objects with long keys, and put as many under new keys. The server said that it was full, took every commit all the same, and died after 23 s.
 
@@ -11,3 +11,11 @@ Reports: X8 K29. Harm: crash. State: fixed.
 **Cost.** As for ledgers.
 
 **Test.** `BoundedMemoryTest.deletesThatAreRememberedFit`, which had 10 MB live in a heap of 8 MB before the fix.
+
+**Review.** A second person reran the first reproduction on a real server of 512 MB, on a very busy machine, and **it still shows**. The server died of `OutOfMemoryError` in three of four runs, after about 90 commits. The only change to the reproduction was to confirm its open, as the protocol now demands.
+
+Two more runs also sampled the live heap, and their servers lived. At 512 MB, writes were refused from 61% on, with 334 MB live. At 2 GB, up to 1,450 MB were live, and nothing had been refused when the run ended. So the limit works, but it seems to leave the collector too little room: history alone may take 60% of the heap, and logs, feeds and commits in progress come on top. No dying heap was examined. Try a lower limit for history, and judge it on real servers.
+
+`BoundedMemoryTest.deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector` is expected to fail, with 71% live. The simulation has no collector, so that third is an estimate.
+
+**For users.** Deleting hundreds of megabytes of keys within a minute can still make a server with a small heap run out of memory (seen at 512 MB).

@@ -1,6 +1,6 @@
 # Logs and feed tails have no limit for the server, and one `grow` kills all stores
 
-Reports: L9 H2. Harm: crash. State: fixed.
+Reports: L9 H2. Harm: crash. State: partly fixed.
 
 **How it showed.** A server with 64 groups and next to no data died after a gigabyte of overwrites. `hawser grow --groups 256` killed three servers of 512 MB within 2 s, and again at every start.
 
@@ -11,3 +11,9 @@ Reports: L9 H2. Harm: crash. State: fixed.
 **Cost.** Small heaps with many replicas checkpoint more often, and their hubs and followers can resume only after shorter absences. Heartbeats are a few bytes longer for each replica.
 
 **Test.** `BoundedMemoryTest.theLogsAndFeedsOfManyGroupsFit` and `theReplicasOfManyGroupsFit`, which both failed before the fix, and `CommandsTest.initRefusesMoreGroupsThanFitIntoTheHeap`.
+
+**Review.** A second person reran both first reproductions on real servers. The server with 64 groups had at most 592 MB live of 2 GB, through the 852 MB that a busy machine wrote in the time allowed. `grow --groups 256` was refused, and no server died.
+
+One road is still open. `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. A store opens every replica that it is given, whatever its own heap. It should check that at its start, and say what `memory` it needs. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` is expected to fail.
+
+**For users.** `init` checks only its own server's `memory`, so a founding store with much less, or one that is restarted with much less, can run out of memory as it opens its replicas (2.5 MB each).

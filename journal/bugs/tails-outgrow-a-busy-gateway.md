@@ -11,3 +11,5 @@ Reports: L5. Harm: crash. State: fixed.
 **Cost.** On such a gateway the hub pauses for one fold, and its views fall behind instead.
 
 **Test.** `BoundedMemoryTest.theTailsOfAGatewayThatIsShortOfProcessorTimeFit`, which had 16 MB live in a heap of 8 MB before the fix. The simulation can now starve a process of processor time.
+
+**Review.** A second person reran the first reproduction on real servers. The gateway lived through its 100 s. Its tails were sampled at 19 to 47 MB, and its subscriber was up to 16 s behind.

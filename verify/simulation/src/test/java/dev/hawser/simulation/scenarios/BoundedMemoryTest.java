@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
@@ -171,6 +172,83 @@ class BoundedMemoryTest {
         assertThat(store.liveBytes()).as("beside 100 KB of data").isLessThan(HEAP_BYTES);
     }
 
+    /** Real servers die under this load, though the live heap that was sampled on one fitted. A collector needs room too. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/remembered-deletes-overrun-a-full-heap.md",
+            withExceptions = AssertionError.class)
+    void deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector() {
+        ReplicationSettings longLogs = ReplicationSettings.defaults().withSizes(64 << 10, 32 << 10);
+        var story = new Scenario(with(
+                Shape.plain(1, 1, 1).withGatewaysOnStores(),
+                StoreSettings.DEFAULT,
+                longLogs.withCheckpointsAfter(32 << 20, 1_000)));
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+        SharedMap<String, String> jobs = office.share("share0").map("jobs", String.class);
+        long mostBytes = 0;
+
+        for (int next = 0; next < 50; next++) {
+            String suffix = "/%03d".formatted(next) + "x".repeat(900);
+            run(story, office, tx -> {
+                jobs.keys(tx).forEach(key -> jobs.delete(tx, key));
+                IntStream.range(0, 100).forEach(job -> jobs.put(tx, job + suffix, ""));
+            });
+            story.passMillis(300);
+            mostBytes = Math.max(mostBytes, store.liveBytes());
+        }
+
+        assertThat(mostBytes).as("beside 100 KB of data").isLessThan(HEAP_BYTES / 3 * 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/ledgers-are-not-counted.md", withExceptions = AssertionError.class)
+    void theOutcomesOfScriptsThatOnlyDeleteFitInAClusterWithoutTokens() {
+        var story = new Scenario(small());
+        int heapBytes = 256 << 10;
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), heapBytes);
+
+        for (int connections = 0; connections < 1_000; connections++) {
+            SimulatedClient script = story.connect();
+            SharedMap<String, String> jobs = script.share("share0").map("jobs", String.class);
+            run(story, script, tx -> jobs.delete(tx, "job"));
+            script.hawser().close();
+        }
+        story.passMillis(1_000);
+
+        assertThat(story.await(store.report()).heap().historyBytes())
+                .as("history")
+                .isLessThan(heapBytes);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/ledgers-are-not-counted.md", withExceptions = AssertionError.class)
+    void outcomesExpireThoughTheirServerIsRestartedOften() {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        var story = new Scenario(Shapes.of(
+                Shape.plain(1, 1, 1),
+                1,
+                500,
+                Shapes.store(Micros.ofSeconds(20), usual.deleteRetentionMicros(), usual.chunkBytes())));
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), 256 << 10);
+        SimulatedClient office = story.connect();
+        SharedCounter counter = office.share("share0").counter("n");
+        for (int bursts = 0; run(story, office, tx -> counter.add(tx, 1)) instanceof Outcome.Committed<?>; bursts++) {
+            Violation.require(bursts < 500, () -> "the heap does not fill");
+            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+        }
+
+        for (int restarts = 0; restarts < 8; restarts++) {
+            store.kill();
+            store.start();
+            story.passMillis(15_000);
+        }
+
+        assertThat(run(story, office, tx -> counter.add(tx, 1)))
+                .as("after six times the retention")
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
     @Test
     void theTailsOfAGatewayThatIsShortOfProcessorTimeFit() {
         var story = new Scenario(small());
@@ -203,6 +281,23 @@ class BoundedMemoryTest {
 
         awaitAnyAnswer(story, story.connect().hawser().adminAsync("grow", Json.write(Order.forGroups(32))));
         story.passMillis(5_000);
+
+        assertThat(store.liveBytes()).as("without any data").isLessThan(HEAP_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/replicas-of-many-groups-fill-the-heap.md",
+            withExceptions = AssertionError.class)
+    void aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit() {
+        ReplicationSettings shipped = ReplicationSettings.defaults().withSizes(8 << 10, 512);
+        var story = new Scenario(with(Shape.plain(3, 3, 8), StoreSettings.DEFAULT, shipped));
+        SimulatedServer store = story.cluster.stores().get(2);
+
+        store.setHeapBytes(HEAP_BYTES);
+        store.kill();
+        store.start();
+        story.passMillis(3_000);
 
         assertThat(store.liveBytes()).as("without any data").isLessThan(HEAP_BYTES);
     }
