@@ -12,4 +12,4 @@ Reports: H4. Harm: hang. State: fixed.
 
 **Test.** `BoundedMemoryTest.aDrainDoesNotMakeTheClusterFull`, which failed before the fix, and `aDrainWaitsWhileNoOtherStoreHasRoomAndTheStatusSaysSo`.
 
-**Review.** A second person reran the first reproduction on real servers. Six stores were at 30%. The drain ended, no store was above 40%, and a new object was taken.
+**Review.** A second person reran the first reproduction on real servers. Six stores were at 30%. The drain ended, no store was above 40%, and a new object was taken. `aDrainWaitsWhileNoOtherStoreHasRoomAndTheStatusSaysSo` failed with the check for room taken out.

@@ -12,7 +12,7 @@ Reports: L9 H2. Harm: crash. State: partly fixed.
 
 **Test.** `BoundedMemoryTest.theLogsAndFeedsOfManyGroupsFit` and `theReplicasOfManyGroupsFit`, which both failed before the fix, and `CommandsTest.initRefusesMoreGroupsThanFitIntoTheHeap`.
 
-**Review.** A second person reran both first reproductions on real servers. The server with 64 groups had at most 592 MB live of 2 GB, through the 852 MB that a busy machine wrote in the time allowed. `grow --groups 256` was refused, and no server died.
+**Review.** A second person reran both first reproductions on real servers. The server with 64 groups had at most 592 MB live of 2 GB, through the 852 MB that a busy machine wrote in the time allowed. `grow --groups 256` was refused, and no server died. The test of `init` failed with its check taken out.
 
 One road is still open. `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. A store opens every replica that it is given, whatever its own heap. It should check that at its start, and say what `memory` it needs. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` is expected to fail.
 
