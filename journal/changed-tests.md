@@ -21,7 +21,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `ConnectionHealthTest` | A degraded view counts as up for 10 s instead of 2 s. | The old limit was itself a reported bug. A connected view that stands still must now be down too. |
 | `ConnectionTest.theWrongClusterAtEveryAddressEndsTheConnectionForGood` | One wrong address no longer ends the connection. | The old test demanded the bug. Both cases are now tested. |
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
-| The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message. It sends more kinds of others than before. |
+| The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
 
 ## As strict
 

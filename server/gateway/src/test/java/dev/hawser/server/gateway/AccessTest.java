@@ -188,6 +188,16 @@ class AccessTest {
         assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
     }
 
+    @Test
+    void aShortcutThatOpensAShareIsClosed() {
+        ScriptedProcess shortcut = shortcutTo(scene.yard.id());
+        assertThat(shortcut.isClosed()).isFalse();
+
+        shortcut.say(new ToGateway.Open(1, List.of("yard"), false));
+
+        assertThat(shortcut.isClosed()).isTrue();
+    }
+
     private ScriptedProcess shortcutTo(int share) {
         var shortcut = new ScriptedProcess(scene);
         shortcut.say(new ToGateway.Hello(
