@@ -21,7 +21,7 @@ Every server and client was a process of its own, on eight cores of one busy mac
 ## The recorded runs
 
 A checker that is not in this repository gave each process a network namespace, so that cuts dropped real packets. Its clients recorded all that they sent and got back. Its judge replayed the commits in the order of their times,
-and held every read against that. In 95 runs it judged 344,615 commits. A run is named by its scenario and its seed. Seeds below 10 are those that first showed a bug, and the others are new.
+and held every read against that. In 110 runs it judged 391,040 commits. A run is named by its scenario and its seed. Seeds below 10 are those that first showed a bug, and the others are new.
 
 The checker was changed in three ways, because the product had changed on purpose:
 
@@ -31,7 +31,7 @@ The checker was changed in three ways, because the product had changed on purpos
 
 Also new are `forced-loss` (a force under a gateway and a process that have seen what was lost), `swapped` (servers on each other's folders), `stand-ins` (replaced servers wake under load) and `slow-link` (256 kbit/s).
 
-These runs broke no row but 10, which 24 of all the runs broke:
+These runs broke no row but 10, which 29 of all the runs broke:
 
 | Commit | Scenarios and seeds |
 |---|---|
@@ -39,7 +39,7 @@ These runs broke no row but 10, which 24 of all the runs broke:
 | `39d5841c` | `forced-loss` 101 and 102, `swapped` 101, `stand-ins` 101 |
 | `b5c96ab4` | `mixed` 202, `disks` 201, `five` 201, `rolling` 201, `damage` 201, `names` 201, `old-voters` 4, `late-remove` 102, `former-voters` 11, `late-move` 102, `late-create` 102, `lost-denial` 101, `old-ids` 102 |
 | `91353fba` | `sole-voter` 101, `stale-guard` 101, `shared-ids` 203, `power` 201, `late-delete` 103, `late-create` 1, `repeated-delete` 102, `forced-loss` 201, `gone-for-good` 202, `stand-ins` 202 |
-| `02599950` | `disks` 301, `mixed` 301, `network` 301, `processes` 301, `damage` 301, `power` 301, `forced-loss` 301, `names` 301, `gone-for-good` 302, `mild` 301, `twins` 301, `late-remove` 301, `five` 301, `rolling` 301, `late-create` 301, `sole-voter` 301 |
+| `02599950` | `disks` 301, `mixed` 301, `network` 301, `processes` 301, `damage` 301, `power` 301, `forced-loss` 301, `names` 301, `gone-for-good` 302 and 301, `mild` 301, `twins` 301, `late-remove` 301, `five` 301, `rolling` 301, `late-create` 301, `sole-voter` 301, `shared-ids` 301, `clocks` 301, `late-move` 301, `directory-down` 301, `large` 301, `hot` 301, `old-ids` 301, `lost-denial` 301, `late-delete` 301, `repeated-delete` 301, `expiry` 301, `backup` 301, `stand-ins` 301 |
 
 These are the others:
 
@@ -49,6 +49,7 @@ These are the others:
 | `db051b14` | `stranded` 4 | Broke row 41 |
 | `db051b14` | `old-voters` 2, `former-voters` 2 | Broke rows 9 and 39, and so 2, 4 and 5. The cluster then stopped, so there was no final read |
 | `b5c96ab4` | `old-voters` 1 and 3 | The same |
+| `02599950` | `old-voters` 301, with the fourth server in reach | It exposed both snapshots, and the groups stayed stopped. No row was broken, and there was no final read |
 | `b5c96ab4` | `old-voters` 2c | The groups stayed stopped and asked for a force. No row was broken, and there was no final read |
 | `db051b14` | `old-voters` 1c, 2c and 3c | Did not finish, as they waited for the move that is now held back. They were run before the checker was changed |
 | `db051b14` | `calm` 101 | Row 36 was reported for reopened shares, before the judge was changed |
@@ -72,10 +73,10 @@ These used the public API of both clients, the command line, and raw connections
 | What | Commit | Result |
 |---|---|---|
 | Closing, limits, versions, 1,500 records through both clients, unknown fields, long transactions, web pages, garbage | `db051b14` | Row 56 was broken twice. The checks of web pages, of TypeScript's watchers and of living servers were faulty, and showed nothing |
-| The same, with those checks mended | `b5c96ab4` | All 96 checks passed |
+| The same, with those checks mended | `b5c96ab4`, `02599950` | All 96 checks passed on both |
 | A full heap, and a flood of 150,000 calls | `db051b14` | Every outcome agreed with the data, and no server ended |
 | Rights, bad and expired tokens, foreign servers, garbage under TLS | `db051b14`, `b5c96ab4`, `91353fba` twice | Rights and tokens were enforced in all four. The first run's garbage and its count of servers were faulty. In the second and third the added servers did not start in time, as their heaps were too large. The last passed all checks |
-| A backup by the real 0.2.0 (`1817023`) with 36,179 objects, and each release against the other's folders, clients and backups | `db051b14` twice, `91353fba` | The restored contents were equal each time. The first run compared a line of the log too, and gave two servers too little time to start. The other two passed all 10 checks |
+| A backup by the real 0.2.0 (`1817023`) with 36,179 objects, and each release against the other's folders, clients and backups | `db051b14` twice, `91353fba`, `02599950` | The restored contents were equal each time. The first run compared a line of the log too, and gave two servers too little time to start. The other three passed all 10 checks |
 | T1 to T15, in Node and Chromium | `39d5841c` | None shows |
 | X1 to X12 | `39d5841c` | X7 showed. X4, X6, X8 and X11 could not run, as their raw client knew no tickets, and the run was ended there. The others do not show |
 | X4, X6, X8, X11 and X13 to X20, with tickets | `39d5841c` | X13 shows. X19 could not run, and does not show on `b5c96ab4`. The others do not show |
