@@ -15,7 +15,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
-| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It repeats the order that missed a replica. | The old story was not wrong, and with one order it fails: the directory stays stopped. That is a [cost in availability](bugs/a-replaced-run-wakes-and-counts.md) of a fix for lost commits. The story no longer shows that replicas tell each other of an order. |
+| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It repeats the order that missed a replica. | The old story was not wrong, and with one order it fails: the directory stays stopped. That is a [cost in availability](bugs/a-replaced-run-wakes-and-counts.md) of a fix for lost commits. The story with one order is back beside it, as the expected failure of [an open bug](bugs/a-force-that-misses-a-replica.md). |
 | `LongMoveTest`, the busy share | It accepts a move that is called off. | It still allows no failed transaction. That such a share does not move is the [fix's cost](bugs/a-move-fails-the-writers-of-a-busy-share.md). |
 | The simulation's `Port` | A deletion may fail because it has spared a new share of the name. | Bounded: once for each deletion that had no answer, and the old share must then be gone. |
 | `ConnectionHealthTest` | A degraded view counts as up for 10 s instead of 2 s. | The old limit was itself a reported bug. A connected view that stands still must now be down too. |

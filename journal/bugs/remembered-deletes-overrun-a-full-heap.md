@@ -14,7 +14,7 @@ Reports: X8 K29. Harm: crash. State: partly fixed.
 
 **Review.** A second person reran the first reproduction on a real server of 512 MB, on a very busy machine, and **it still shows**. The server died of `OutOfMemoryError` in three of four runs, after about 90 commits. The only change to the reproduction was to confirm its open, as the protocol now demands.
 
-Two more runs also sampled the live heap, and their servers lived. At 512 MB, writes were refused from 61% on, with 334 MB live. At 2 GB, up to 1,450 MB were live, and nothing had been refused when the run ended. So the limit works, but it seems to leave the collector too little room: history alone may take 60% of the heap, and logs, feeds and commits in progress come on top. No dying heap was examined. Try a lower limit for history, and judge it on real servers.
+Two more runs also sampled the live heap, and their servers lived. At 512 MB, writes were refused from 61% on, with 334 MB live. At 2 GB, up to 1,450 MB were live, and nothing had been refused when the run ended. So the limit works, but it seems to leave the collector too little room: history alone may take 60% of the heap, and logs, feeds and commits in progress come on top. No dying heap was examined. Try a lower limit for history, and judge it on real servers. The account also leaves out that a server's own gateway has a copy of the deletes.
 
 `BoundedMemoryTest.deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector` is expected to fail, with 71% live. The simulation has no collector, so that third is an estimate.
 

@@ -155,7 +155,7 @@ final class AttemptScheduler {
             release(attempt);
             answer.accept(
                     salvage.turnsAway(attempt)
-                            ? new Vote.No(Moves.MOVED.denial())
+                            ? Voter.onReadOnlyOfAbsentShare()
                             : voter.onReadOnly(attempt, indexAtArrival));
         });
     }

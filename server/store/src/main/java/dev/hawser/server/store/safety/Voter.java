@@ -60,6 +60,11 @@ public final class Voter {
         return obstacle == null ? new Vote.Yes(attempt.snapshot()) : new Vote.No(obstacle.denial());
     }
 
+    /** Turns away an attempt that writes nowhere, since one of its shares may have left. It has no effect, so a no is always safe. */
+    public static Vote onReadOnlyOfAbsentShare() {
+        return new Vote.No(Moves.MOVED.denial());
+    }
+
     /**
      * Returns the command that has the log vote on an attempt. If all the other groups have voted yes already, this group's vote is
      * the decision, and the command then carries their highest proposal so that it can commit at once.
