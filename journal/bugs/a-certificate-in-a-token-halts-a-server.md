@@ -11,3 +11,5 @@ Reports: X2. Harm: security. State: fixed.
 **Cost.** A rightly signed token with a `jwk` header used to be accepted. That key was never used.
 
 **Test.** `JwtAuthenticatorTest.aKeyInsideATokenIsNotEvenParsed`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person read the order of parsing, and reran the reproduction with the server on JDK 17. It held.

@@ -11,3 +11,5 @@ Reports: X9. Harm: security. State: fixed.
 **Cost.** None. No hello had room for such a token.
 
 **Test.** `JwtAuthenticatorTest.aTokenThatCouldNotBeInAHelloIsNotEvenParsed`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person reran the reproduction, which no longer shows. Many small renewals could still [hold up every hello](renewals-hold-up-hellos.md), which is now mended too.

@@ -11,3 +11,5 @@ Reports: X15. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `LimitsTest.messagesThatWalkThroughManySharesAreTakenAFewAtATime`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person reran the reproduction, and tried packets of 65,000 `Hurry`, `Close`, `SetAside`, `MayMove` and `Stay`, which are not charged so, from sessions with 4,000 shares. A bystander's longest gap was 0.2 s.

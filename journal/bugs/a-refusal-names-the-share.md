@@ -11,3 +11,5 @@ Reports: X17. Harm: security. State: fixed.
 **Cost.** The access log has the id too, in those cases.
 
 **Test.** `AccessTest.aShareThatIsNamedByItsIdIsNotNamedToThoseWhoMayNotReadIt`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person read the refusals of hellos and requests that name a share by its id, and reran the reproduction. It held.

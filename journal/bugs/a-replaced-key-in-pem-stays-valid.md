@@ -11,3 +11,5 @@ Reports: X18. Harm: security. State: fixed.
 **Cost.** One read of a small file for each login and renewal.
 
 **Test.** `JwtAuthenticatorTest.aKeyThatIsReplacedInItsFileStopsCountingWhateverItsForm`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person reran the reproduction, which no longer shows. A replacement that cannot be parsed leaves the old key valid for a day, as documented, but nothing said so. The server now also logs a warning.

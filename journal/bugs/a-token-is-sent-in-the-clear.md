@@ -11,3 +11,5 @@ Reports: X20. Harm: security. State: fixed.
 **Cost.** A program that gave a token to a cluster without security must stop doing so.
 
 **Test.** `SettingsTest.aTokenIsNeverSentWithoutTls`, which failed before the fix, and 'a token is never sent without TLS' in `tokens.test.ts`. 'is given a new token once' in `shortcuts.test.ts` now dials `wss:`, and checks the same. On real processes it no longer shows.
+
+**Review.** A second person read where the command line, the Spring starter and TypeScript's shortcuts get their tokens and addresses, and reran the reproduction. It held. The changed test in `shortcuts.test.ts` differs only in its address.

@@ -11,3 +11,5 @@ Reports: X1 X3. Harm: security. State: fixed.
 **Cost.** None.
 
 **Test.** `AccessTest.aStrangersFirstPacketMustBeItsHello`, which failed before the fix. `HostileClientsTest` now also sends the ten kinds of message and the command that it lacked. On real processes it no longer shows.
+
+**Review.** A second person reran both reproductions, which no longer show, and then attacked the bookmarks that a hello may now carry. A real server took 900 hellos with extreme groups, eras, indexes and views, and 1,500 sessions that each named 254 groups which do not exist. It neither stopped nor failed a bystander's commit. While a stranger sent 4,000 hellos with forged tokens in 15 s, an admin was always welcomed within 0.6 s.

@@ -11,3 +11,5 @@ Reports: X14. Harm: security. State: fixed.
 **Cost.** None.
 
 **Test.** `LimitsTest.opensThatWaitAreLimitedEvenIfTheyHaveNoShares`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person reran the reproduction, and also sent packets of 65,000 empty reopens from two sessions with 4,000 shares each. A bystander's longest gap was 0.4 s.

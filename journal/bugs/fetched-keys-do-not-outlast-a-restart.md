@@ -11,3 +11,5 @@ Reports: K42. Harm: hang. State: fixed.
 **Cost.** A new file in the data folder, `fetched-token-keys`. It may be deleted at any time.
 
 **Test.** `JwtAuthenticatorTest.aNewKeyAtTheAddressIsPickedUpAndOutlastsAnOutage` now restarts during the outage, and expects to be admitted. It used to demand the refusal at that very point, and still demands it of a server with an empty folder or another address.
+
+**Review.** A second person saw the test fail at the restart when the saved keys are not loaded. The changed test is as strict: it keeps the old refusal for an empty folder, and adds those of a withdrawn key and of another address.

@@ -11,3 +11,5 @@ Reports: X16 K38. Harm: security. State: fixed.
 **Cost.** None.
 
 **Test.** `PartialMessagesTest`. It tests the new class, so it could not run before the fix. On real processes it no longer shows.
+
+**Review.** A second person read the choice of the connection to close, and reran the reproduction. The honest commit went through. Many identities together were not tried.

@@ -11,3 +11,5 @@ Reports: X12. Harm: security. State: fixed.
 **Cost.** Such processes mostly lose their place when they have to queue again. A hostile reader can still make each commit wait for turns that were asked for before it, which last half a second at most.
 
 **Test.** `TurnTakingTest.anIdentityThatMayOnlyReadGoesAheadOfWaitingWritersOnlyNowAndThen` and `anAttemptThatUsesAShareWhichItMayOnlyReadHasNoOldRank`, which failed before the fix. On real processes the writer now had 54 commits in 15 s, with gaps of 0.3 s at most.
+
+**Review.** A second person reran the reproduction, and also its variant with commits across groups that read the whole share. The writer had 58 and 68 commits in 15 s, with gaps of 0.4 s at most. Many identities or gateways were not tried.

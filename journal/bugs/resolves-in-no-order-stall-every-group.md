@@ -11,3 +11,5 @@ Reports: X5. Harm: security. State: fixed.
 **Cost.** 8 bytes for each verdict of an origin that is searched so, until the group next forgets.
 
 **Test.** `OriginLogTest.birthsInNoOrderDoNotMakeEachSearchDecodeMoreAndMoreBlocks`, which fails if the shelves never sort. On a real server, 355,000 such resolves now left gaps of 0.2 s.
+
+**Review.** A second person read the shelves, and found no search that skips a verdict. The reproduction left gaps of 0.2 s, but only 256 of its resolves were carried out, so it no longer reaches the shelves. Only `OriginLogTest` covers those.

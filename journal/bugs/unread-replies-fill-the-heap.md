@@ -11,3 +11,5 @@ Reports: X10. Harm: crash. State: fixed.
 **Cost.** Opening a name of over 200 characters is now invalid, whatever the rights. An identity that leaves about 64 MB of replies unread loses a session.
 
 **Test.** `LimitsTest.aNameThatNoShareCanHaveIsNotQuoted` and `repliesThatAreNotReadAreLimitedForTheIdentityAndThoseThatAreReadAreNot`, which failed before the fix. On real processes it no longer shows.
+
+**Review.** A second person read how replies are charged and given back, and reran the reproduction with 60 sessions. It held.

@@ -10,6 +10,11 @@ public interface Authenticator {
     /** Checks the token, and calls exactly one method of the answer, now or later and on any thread. */
     void authenticate(String token, Answer answer);
 
+    /** Does the same for the next token of a session. However many of these wait, they must not hold up a newcomer's. */
+    default void renew(String token, Answer answer) {
+        authenticate(token, answer);
+    }
+
     /** Takes the result of a check. */
     interface Answer {
         void accept(Identity identity);

@@ -45,8 +45,17 @@ record Services(
 
     /** Checks a token, and answers on the lane's loop. */
     void authenticate(String token, Answer<Identity> answer) {
+        authenticator.authenticate(token, onLoop(answer));
+    }
+
+    /** Does the same for the next token of a session. */
+    void renew(String token, Answer<Identity> answer) {
+        authenticator.renew(token, onLoop(answer));
+    }
+
+    private Authenticator.Answer onLoop(Answer<Identity> answer) {
         Answer<Identity> onLoop = answer.on(routes.loop());
-        authenticator.authenticate(token, new Authenticator.Answer() {
+        return new Authenticator.Answer() {
             @Override
             public void accept(Identity identity) {
                 onLoop.accept(identity);
@@ -56,7 +65,7 @@ record Services(
             public void reject(Problem problem) {
                 onLoop.fail(problem);
             }
-        });
+        };
     }
 
     /** Has the hub keep the shares for a session of the identity. */

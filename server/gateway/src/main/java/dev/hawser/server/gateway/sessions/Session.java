@@ -186,7 +186,7 @@ final class Session implements Caller {
         if (token != null && !renewing && !closed) {
             nextToken = null;
             renewing = true;
-            services.authenticate(token, Answer.of(this::renewed, dismiss));
+            services.renew(token, Answer.of(this::renewed, dismiss));
         }
     }
 

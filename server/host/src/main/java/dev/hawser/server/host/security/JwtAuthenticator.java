@@ -46,13 +46,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
 
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     private final AtomicBoolean keysMissing = new AtomicBoolean();
-    private final ExecutorService checkers = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_WAITING),
-            new DefaultThreadFactory("hawser-tokens", true));
+    private final ExecutorService helloCheckers = newCheckers("hawser-tokens");
+
+    /** A renewal costs its sender nothing, and a hello cannot wait long. So they have separate queues. */
+    private final ExecutorService renewalCheckers = newCheckers("hawser-renewals");
 
     private final Supplier<@Nullable Secret> clusterSecret;
 
@@ -72,8 +69,27 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
                 Set.of("exp")));
     }
 
+    private static ExecutorService newCheckers(String name) {
+        return new ThreadPoolExecutor(
+                THREADS,
+                THREADS,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_WAITING),
+                new DefaultThreadFactory(name, true));
+    }
+
     @Override
     public void authenticate(String token, Answer answer) {
+        queue(helloCheckers, token, answer);
+    }
+
+    @Override
+    public void renew(String token, Answer answer) {
+        queue(renewalCheckers, token, answer);
+    }
+
+    private void queue(ExecutorService checkers, String token, Answer answer) {
         if (token.isEmpty()) {
             answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "This cluster requires a token."));
             return;
@@ -123,6 +139,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
 
     @Override
     public void close() {
-        checkers.shutdownNow();
+        helloCheckers.shutdownNow();
+        renewalCheckers.shutdownNow();
     }
 }

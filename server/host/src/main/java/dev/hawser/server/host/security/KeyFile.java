@@ -19,13 +19,18 @@ import java.text.ParseException;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The keys in a file, as a set or as one key in PEM. It is read for each token, which costs far less than the signature. */
 final class KeyFile implements JWSKeySelector<SecurityContext> {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyFile.class);
+
     private final Path file;
     private String text;
     private JWSKeySelector<SecurityContext> keys;
     private Instant readAt = Instant.now();
+    private boolean failing;
 
     KeyFile(Path file) throws IOException {
         this.file = file;
@@ -43,7 +48,12 @@ final class KeyFile implements JWSKeySelector<SecurityContext> {
                 text = latest;
             }
             readAt = Instant.now();
+            failing = false;
         } catch (IOException failure) {
+            if (!failing) {
+                failing = true;
+                LOG.warn("Cannot use {}, so its earlier keys count for up to a day: {}", file, failure.toString());
+            }
             if (Instant.now().isAfter(readAt.plus(TokenKeys.OUTAGE))) {
                 throw new KeySourceException("Cannot read " + file + ": " + failure.getMessage(), failure);
             }

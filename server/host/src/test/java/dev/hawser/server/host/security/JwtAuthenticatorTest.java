@@ -122,6 +122,35 @@ class JwtAuthenticatorTest {
                 .isEqualTo(Problem.Code.UNAUTHENTICATED);
     }
 
+    @Test
+    void aFullQueueOfRenewalsHoldsUpNoHello() throws Exception {
+        String token = sign(claims(), key);
+        var mayGoOn = new CompletableFuture<Void>();
+        var refused = new CompletableFuture<Problem>();
+        var stalling = new Authenticator.Answer() {
+            @Override
+            public void accept(Identity identity) {
+                mayGoOn.join();
+            }
+
+            @Override
+            public void reject(Problem problem) {
+                refused.complete(problem);
+            }
+        };
+        try {
+            while (!refused.isDone()) {
+                authenticator.renew(token, stalling);
+            }
+
+            assertThat(refused.join().code()).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+            assertThat(check(token)).isInstanceOf(Identity.class);
+        } finally {
+            authenticator.close();
+            mayGoOn.complete(null);
+        }
+    }
+
     /** Some JDKs overflow their stack on the second token's certificate. */
     @Test
     void aKeyInsideATokenIsNotEvenParsed() throws Exception {
