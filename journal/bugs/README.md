@@ -93,6 +93,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Many denials of one id freeze a group](many-denials-of-one-id.md) | X6 S5 | security | fixed |
 | [A writer's choice of names makes backups fail](names-that-make-backups-fail.md) | X19 | security | fixed |
 | [The read right is enough to keep all writers out](readers-keep-writers-out.md) | X12 | security | fixed |
+| [Renewals without rights hold up every hello](renewals-hold-up-hellos.md) | none | security | fixed |
 | [A megabyte of requests for turns freezes a leader](requests-for-turns-freeze-a-leader.md) | X13 K39 | security | partly fixed |
 | [A token without rights stalls every group with resolves](resolves-in-no-order-stall-every-group.md) | X5 | security | fixed |
 | [A force cannot start a group that has moved away from its founders](a-force-cannot-start-a-group-that-left-its-founders.md) | R11 | hang | partly fixed |

@@ -145,7 +145,10 @@ public final class Shortcuts {
 
     void onBookmarks(Shortcut from, ToProcess.Bookmarks brought) {
         if (!connection.takeShortcutsBookmarks(brought.bookmarks())) {
-            onFailed(from, "it is in another era than the main session");
+            // That is usual just after an election, and no fault of the address. So it is dialled again at the next
+            // tick.
+            restsUntilMicros.put(from.address, loop.nowMicros());
+            close(from);
         }
     }
 

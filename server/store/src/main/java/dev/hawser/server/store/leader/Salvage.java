@@ -80,10 +80,22 @@ final class Salvage {
         return wanted;
     }
 
-    /** Tells whether the attempt touches a share that is about to be set aside, where whatever it did could be lost. */
+    /** Tells whether the attempt touches a share that is about to be set aside or to arrive, where whatever it did could be lost. */
     boolean turnsAway(Attempt attempt) {
-        return !leavingBy.isEmpty()
-                && Moves.touches(attempt, share -> moves.lacks(share, leavingBy.getOrDefault(share, 0), false));
+        return Moves.touches(attempt, share -> isAboutToBeSetAside(share) || hasYetToArrive(share));
+    }
+
+    private boolean isAboutToBeSetAside(int share) {
+        return !leavingBy.isEmpty() && moves.lacks(share, leavingBy.getOrDefault(share, 0), false);
+    }
+
+    /** A forced source seals without waiting for the target's first piece, so gateways may come here before the log has a note of the share. */
+    private boolean hasYetToArrive(int share) {
+        if (!moves.hasNoTraceOf(share)) {
+            return false;
+        }
+        int firstGroup = context.roster().firstGroupOf(share);
+        return firstGroup != 0 && firstGroup != context.group();
     }
 
     /** Returns the shares of which no group has a whole copy. */

@@ -108,6 +108,11 @@ public final class Moves {
         return place == null ? NEVER_MOVED : place;
     }
 
+    /** Tells whether the group has neither objects nor a note of the share, and so takes it for an empty one that was created here. */
+    public boolean hasNoTraceOf(int share) {
+        return state.shares.get(share) == null && places.get(share) == null && !state.deleted.contains(share);
+    }
+
     /** Returns the shares of which the group keeps objects that it does not serve. */
     public List<Integer> sharesInTransit() {
         List<Integer> shares = new ArrayList<>();
