@@ -255,6 +255,58 @@ class LostMoveTest {
         assertThat(count(watcher)).isEqualTo(110);
     }
 
+    @Test
+    void aTargetConfirmsNothingBeforeTheFirstPieceOfAShareThatWasSetAside() {
+        assertThat(countAfterAnAddThatComesBeforeTheFirstPiece(() -> {})).isEqualTo(110);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-target-serves-a-share-before-it-arrives.md",
+            withExceptions = AssertionError.class)
+    void norDoesOneWhoseCopyOfTheDirectoryLacksTheShare() {
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.server() != stores.get(2).id() || to.kind() != Mailbox.Kind.SERVER);
+
+        assertThat(countAfterAnAddThatComesBeforeTheFirstPiece(mend)).isEqualTo(110);
+    }
+
+    /** The second of two new shares lies in group 2, which is forced as that share begins to move to group 3. */
+    private long countAfterAnAddThatComesBeforeTheFirstPiece(Runnable afterTheAdd) {
+        String name = "fresh1";
+        SimulatedServer source = stores.get(1);
+        story.await(writer.hawser().createAsync(List.of("fresh0", name)));
+        writer.process().kill();
+        SimulatedClient client = story.connect(name);
+        var boxes = client.share(name).counter("boxes");
+        story.await(client.hawser().runAsync(tx -> boxes.add(tx, 100)));
+        Runnable mendPieces = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        story.await(story.cluster.newClient(0).hawser().adminAsync("move", Json.write(Order.forMove(name, 3))));
+        saveDisksOf(2);
+        Runnable mendFeeds = Wiretap.lose(story.cluster, (to, message) -> to.kind() == Mailbox.Kind.HUB);
+        source.kill();
+        source.start();
+        story.passMillis(3_000);
+        oldDisks.values().forEach(source::swapDisk);
+        story.passMillis(100);
+        mendFeeds.run();
+        force(List.of(source));
+        story.passMillis(5_000);
+
+        var confirmations = Wiretap.keep(
+                story.cluster,
+                (to, message) -> message instanceof ToLane.Voted voted && voted.vote() instanceof Vote.Committed);
+        var adding = client.hawser().runAsync(tx -> boxes.add(tx, 10));
+        story.passMillis(2_000);
+        assertThat(confirmations).as("confirmations before the first piece").isEmpty();
+        afterTheAdd.run();
+        mendPieces.run();
+
+        assertThat(story.await(adding)).isInstanceOf(Outcome.Committed.class);
+        return boxes.get(client.hawser().snapshot());
+    }
+
     /** The directory does not hear that the move has ended. */
     private void loseTargetAsTheShareArrives() {
         var sealed = Wiretap.keep(story.cluster, (to, message) -> isSealedPiece(message));

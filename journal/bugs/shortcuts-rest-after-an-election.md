@@ -1,0 +1,13 @@
+# A shortcut is left alone for seconds after an election
+
+Reports: none. Harm: broken promise. State: fixed.
+
+**How it showed.** Two seconds after a leader had lost power, some writers of a hot key still went by way of their own gateways.
+
+**Cause.** It came with [eras](copies-go-on-with-a-lost-history.md). A shortcut that brings a new era before the main session does is given up, and its address was then rested for 2 to 4 s, as if it had failed.
+
+**Fix.** The Java client dials it again at its next tick. The TypeScript client still rests it, which costs only speed.
+
+**Cost.** None.
+
+**Test.** `StormByShortcutTest.theShortcutsFollowANewLeader`, which is unchanged, and failed before the fix.
