@@ -6,6 +6,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | Bug | Reports | Harm | State |
 |---|---|---|---|
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
+| [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | partly fixed |
 | [A force passes over a sound replica that is still reading its checkpoint](a-force-passes-over-a-starting-replica.md) | R9 | lost data | fixed |

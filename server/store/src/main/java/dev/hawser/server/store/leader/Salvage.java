@@ -152,7 +152,17 @@ final class Salvage {
         }
         if (sealedBy > 0 || moves.placeOf(share.id()).whole() || (leftEmpty && !keepsWrites)) {
             batcher.log(new Command.ReviveShare(share.id(), share.moves()), Haste.NEXT, Batcher.Callback.NONE);
-        } else if (lost.add(share.id())) {
+        } else if (!lost.contains(share.id()) && !batcher.isFull()) {
+            // A deposed leader lacks moves that its group has, and would end the share's next move. It can apply no
+            // batch.
+            batcher.log(null, Haste.NEXT, unused -> giveUp(share));
+        }
+    }
+
+    private void giveUp(ShareEntry share) {
+        if (answersByShare.containsKey(share.id())
+                && moves.lacks(share.id(), share.moves(), true)
+                && lost.add(share.id())) {
             LOG.error("No whole copy of '{}' has survived, so it stays unavailable until it is deleted", share.name());
         }
     }

@@ -1,0 +1,13 @@
+# A deposed leader takes a share for lost, and ends its move
+
+Reports: none. Harm: lost data. State: fixed.
+
+**How it showed.** The harsh seed 1028000430 lost a confirmed commit, without any force. The directory named the source as the holder after a move had ended in the target, and the source went on from its sealed copy.
+
+**Cause.** It came with the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). A deposed leader lacked the share's arrival, looked for a copy, and found none. A share without a copy cannot move, so it told the directory that the next move had ended with the share in its own group.
+
+**Fix.** A leader calls a share lost only once it has applied a later batch, which a deposed one cannot.
+
+**Cost.** One more round of the log before a share is called lost.
+
+**Test.** `SeedsTest.aDeposedLeaderThatFindsNoCopyOfAShareEndsNoMove`, which failed before the fix. It is that seed, so it still needs a story of its own, which a change to a message cannot turn into another.
