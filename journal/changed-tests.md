@@ -35,6 +35,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `DirectoryTest`, ids after a force | Any higher id will do, instead of the next. | A force now skips ids. The list of shares is checked too. |
 | `LostHistoryTest.putBack` | The gateways are out of reach until the elections are over. | Otherwise they would stop the groups, and the stories would not meet an unnoticed loss. The demands are unchanged. |
 | `LostFilesTest.logsThatHaveLostTheirOldestSegmentsStopAQuietGroup` | The quiet group has commits and a checkpoint first. | The same demand. It was also run with the old workload, and passes. |
+| `SeedsTest.aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp` | The seed is gone, and `LateFounderTest` tells its story. | The story failed for the same cause, and does not change with the messages. |
+| `DecoderFuzzerTest` and `LeadingTest` | They build their records, headers and messages with the new fields. | The same demands. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |
 | `ViewsTest` and `OutcomesTest` in Java | The scripted gateway confirms the view before a second open returns. A bound is denied with its own reason. | The same demands. |

@@ -8,7 +8,7 @@ Reports: found while checking the fixes for K6 and R3. Harm: hang. State: fixed.
 
 **Fix.** The directory keeps a founder as unstarted after the group has settled. A run that it confirms to be the first has lost nothing, so it is not incomplete. It rejoins like any other, and does not vote as a founder once the group has had a leader.
 
-**Cost.** None. If the directory's answer is lost, or the server restarts in the moment between that answer and its first write, the founder still counts as incomplete until it has caught up.
+**Cost.** None. A founder that restarted before it had seen a term still counted as incomplete, which [has been fixed since](an-added-group-stays-stopped.md).
 
 **Test.** `LateFounderTest`, which failed before the fix.
 

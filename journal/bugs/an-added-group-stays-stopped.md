@@ -1,15 +1,15 @@
 # A group that was added amid faults stays stopped, with all its replicas up
 
-Reports: none. Harm: hang. State: open.
+Reports: none. Harm: hang. State: fixed.
 
 **How it showed.** In the harsh seed 1029000919, groups were added while servers were suspended and one lost its disk. After the healing, group 3 had no leader for a minute, although all its replicas were up.
 
-**Cause.** Not traced yet. Begin with the rules for [founders](a-late-founder-counts-as-a-lost-disk.md), and check that the simulation has not damaged more disks than a group may lose.
+**Cause.** A founder told the directory that it was starting its replica, and was then suspended, while the other two started the group. It lost power before it had seen a term.
+At its next start, its empty log looked like a disk that had been replaced. One other server really lost its disk, and so two of three counted as incomplete.
+[The fix for late founders](a-late-founder-counts-as-a-lost-disk.md) held only for the run that got the directory's answer.
 
-**Fix.** Not tried yet.
+**Fix.** A founder reads a fresh directory. If that says that it has never started, it notes in its log that this disk is the group's original one, and only then tells the directory. An empty log with that note has lost nothing.
 
-**Cost.** None yet.
+**Cost.** One more flag in the state that each record of the log carries. An added group starts one read of the directory and one fsync later.
 
-**Test.** `SeedsTest.aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp` is that seed, and is expected to fail. A change to any message may deal it another story.
-
-**For users.** A group that is added while servers are failing may stay without a leader after they are back.
+**Test.** `LateFounderTest.aFounderThatRestartsBeforeItHasHeardOfItsGroupDoesNotCountAsALostDisk`, which failed before the fix. `itDoesOnceItsDiskHasBeenReplaced` guards the fix itself. The story takes the place of the seed in `SeedsTest`, which any change to a message turns into another story.

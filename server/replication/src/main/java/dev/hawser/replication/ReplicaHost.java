@@ -21,6 +21,12 @@ public interface ReplicaHost {
      */
     Replica start(int group, List<Integer> founders, Position floor, Loop loop, StateMachine machine);
 
+    /**
+     * Notes that this server is known never to have run the group, so that an empty log on this disk has lost nothing. The
+     * task runs on the log's loop once that is durable. The group must not be running.
+     */
+    void prepareFirstStart(int group, Runnable whenSynced);
+
     /** Returns how many flushes the log has synced in its life. It is lower after a start only if the disk has lost some. */
     long syncedFlushes();
 

@@ -7,7 +7,6 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SeedsTest {
@@ -74,15 +73,6 @@ class SeedsTest {
     @Test
     void aDeposedLeaderThatFindsNoCopyOfAShareEndsNoMove() {
         Verdict verdict = Simulation.run(1_028_000_430);
-
-        assertThat(verdict.passed()).as("%s", verdict).isTrue();
-    }
-
-    /** This too is only a seed. If another change makes it pass, the bug still needs a story of its own. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/an-added-group-stays-stopped.md", withExceptions = AssertionError.class)
-    void aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp() {
-        Verdict verdict = Simulation.run(1_029_000_919);
 
         assertThat(verdict.passed()).as("%s", verdict).isTrue();
     }

@@ -59,13 +59,6 @@ public record GroupEntry(
         return !holders.equals(wanted);
     }
 
-    /** Returns the entry by which a founder starts its first run. That run has lost nothing, so it takes only the floor's term. */
-    public GroupEntry forFirstRun() {
-        var termOnly = new Position(floor.term(), 0);
-        return new GroupEntry(
-                number, founders, bornAfter, termOnly, preferredLeader, move, wanted, holders, leaving, unstarted);
-    }
-
     GroupEntry preferring(int leader) {
         return new GroupEntry(number, founders, bornAfter, floor, leader, move, wanted, holders, leaving, unstarted);
     }

@@ -116,14 +116,7 @@ public final class LocalReplicas {
             announceFirstStart(number);
         } else if (unstartedOnDisk.remove(number) || holder) {
             boolean isFirstRun = firstStarts.remove(number);
-            var started = new LocalReplica(
-                    control,
-                    host,
-                    services,
-                    meters,
-                    isFirstRun ? group.forFirstRun() : group,
-                    loopFor(group),
-                    () -> mayElect);
+            var started = new LocalReplica(control, host, services, meters, group, loopFor(group), () -> mayElect);
             running.put(number, started);
             if (isFirstRun && !group.led()) {
                 started.tell(ReplicaSupervisor::noteFirstRun);
@@ -134,17 +127,35 @@ public final class LocalReplicas {
         }
     }
 
-    /** The replica starts once the directory no longer says that it never has. If the answer is lost, it starts like any other. */
+    /**
+     * The replica starts once the directory no longer says that it never has. If the answer is lost, it starts like any other. So the
+     * disk notes first that it has lost nothing of the group, which only a fresh directory can show.
+     */
     private void announceFirstStart(int group) {
         if (!firstStarts.contains(group) && announcing.add(group)) {
-            Answer<Directory> answer = Answer.of(
-                    directory -> {
-                        announcing.remove(group);
-                        firstStarts.add(group);
-                    },
-                    problem -> announcing.remove(group));
-            control.client().order(Orders.NO_SUBJECT, new Command.StartFirst(group, control.self()), answer);
+            control.client()
+                    .refresh(Answer.of(
+                            fresh -> prepareFirstStart(fresh.layout().group(group)),
+                            problem -> announcing.remove(group)));
         }
+    }
+
+    private void prepareFirstStart(GroupEntry fresh) {
+        int group = fresh.number();
+        if (stopping || !fresh.unstarted().contains(control.self())) {
+            announcing.remove(group);
+            return;
+        }
+        Answer<Directory> answer = Answer.of(
+                directory -> {
+                    announcing.remove(group);
+                    firstStarts.add(group);
+                },
+                problem -> announcing.remove(group));
+        var start = new Command.StartFirst(group, control.self());
+        unstartedOnDisk.add(group);
+        host.prepareFirstStart(
+                group, () -> control.loop().execute(() -> control.client().order(Orders.NO_SUBJECT, start, answer)));
     }
 
     /** Returns the statuses of the replicas that have started, by group. */

@@ -109,6 +109,17 @@ public final class Host implements ReplicaHost {
     }
 
     @Override
+    public synchronized void prepareFirstStart(int group, Runnable whenSynced) {
+        invariant(!running.containsKey(group), "group %s is prepared before it runs", group);
+        var log = new GroupLog(wal, group, HardState.NEW);
+        if (!stored.containsKey(group)) {
+            log.markOriginal();
+            stored.put(group, new Stored(log.state(), 0, List.of()));
+        }
+        log.whenSynced(whenSynced);
+    }
+
+    @Override
     public long syncedFlushes() {
         return wal.syncedSequence();
     }

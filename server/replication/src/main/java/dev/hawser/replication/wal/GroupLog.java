@@ -38,7 +38,8 @@ public final class GroupLog {
                 false,
                 recovered.floor(),
                 recovered.committed(),
-                recovered.outlived());
+                recovered.outlived(),
+                recovered.original());
         this.savedCommitted = recovered.committed();
     }
 
@@ -48,7 +49,28 @@ public final class GroupLog {
 
     public void setVote(int term, int votedFor) {
         state = new HardState(
-                term, votedFor, state.soleVoter(), false, state.floor(), state.committed(), state.outlived());
+                term,
+                votedFor,
+                state.soleVoter(),
+                false,
+                state.floor(),
+                state.committed(),
+                state.outlived(),
+                state.original());
+        changed = true;
+    }
+
+    /** See {@link HardState#original}. */
+    public void markOriginal() {
+        state = new HardState(
+                state.term(),
+                state.votedFor(),
+                state.soleVoter(),
+                false,
+                state.floor(),
+                state.committed(),
+                state.outlived(),
+                true);
         changed = true;
     }
 
@@ -61,7 +83,8 @@ public final class GroupLog {
                     false,
                     state.floor(),
                     state.committed(),
-                    state.outlived());
+                    state.outlived(),
+                    state.original());
             changed = true;
         }
     }
@@ -82,7 +105,14 @@ public final class GroupLog {
 
     private void setFloor(Position floor) {
         state = new HardState(
-                state.term(), state.votedFor(), state.soleVoter(), false, floor, state.committed(), state.outlived());
+                state.term(),
+                state.votedFor(),
+                state.soleVoter(),
+                false,
+                floor,
+                state.committed(),
+                state.outlived(),
+                state.original());
         changed = true;
     }
 
@@ -107,7 +137,8 @@ public final class GroupLog {
                 state.discarded(),
                 state.floor(),
                 committed,
-                outlived);
+                outlived,
+                state.original());
     }
 
     public void tick() {
@@ -167,7 +198,7 @@ public final class GroupLog {
     /** Drops all entries, and notes that the replica has left. */
     public void discard(Position last) {
         raiseFloor(last);
-        state = new HardState(state.term(), state.votedFor(), false, true, state.floor(), Position.START, false);
+        state = new HardState(state.term(), state.votedFor(), false, true, state.floor(), Position.START, false, false);
         clear();
         release(0, 0);
         markComplete(() -> {});

@@ -15,6 +15,7 @@ import dev.hawser.replication.log.Position;
  *     revive the group as it was.
  * @param committed an entry that this replica holds and knows to be committed. It may lag, as nothing waits for it.
  * @param outlived whether a leader's log has lacked that entry, so that this may be its last copy
+ * @param original whether this disk was there before the server first ran the replica, so that no earlier one held any of its data
  */
 public record HardState(
         int term,
@@ -23,8 +24,9 @@ public record HardState(
         boolean discarded,
         Position floor,
         Position committed,
-        boolean outlived) {
-    public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START, false);
+        boolean outlived,
+        boolean original) {
+    public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START, false, false);
 
     void write(ByteWriter out) {
         floor.write(out.writeVarint(term)
@@ -32,7 +34,7 @@ public record HardState(
                 .writeBoolean(soleVoter)
                 .writeBoolean(discarded));
         committed.write(out);
-        out.writeBoolean(outlived);
+        out.writeBoolean(outlived).writeBoolean(original);
     }
 
     static HardState read(ByteReader in) {
@@ -43,6 +45,7 @@ public record HardState(
                 in.readBoolean(),
                 Position.read(in),
                 Position.read(in),
+                in.readBoolean(),
                 in.readBoolean());
     }
 }

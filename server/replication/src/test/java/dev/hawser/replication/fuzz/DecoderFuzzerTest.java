@@ -63,7 +63,7 @@ class DecoderFuzzerTest {
 
     @Test
     void segmentsAreDecodedOrRefused() {
-        var record = new ByteWriter().writeRaw(new byte[] {5, 3, 1, 0, 0, 0, 0, 2, 7, 0, 0});
+        var record = new ByteWriter().writeRaw(new byte[] {5, 3, 1, 0, 0, 0, 0, 2, 7, 0, 0, 0});
         Entry.writeAll(ENTRIES, record);
 
         fuzz(DecoderFuzzer.FLUSH_PAYLOAD, record.toArray());
