@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class EnumCodec implements Codec {
     private static final String STAND_IN = "UNKNOWN";
 
-    /** Whether this process has ever read a constant that an enum lacks. */
-    private static final ClassValue<AtomicBoolean> HAS_MET_UNKNOWN = new ClassValue<>() {
+    /** The constants that an enum lacks, and that this process has read. Two are enough to know that there are several. */
+    private static final ClassValue<Set<String>> UNKNOWNS_MET = new ClassValue<>() {
         @Override
-        protected AtomicBoolean computeValue(Class<?> type) {
-            return new AtomicBoolean();
+        protected Set<String> computeValue(Class<?> type) {
+            return ConcurrentHashMap.newKeySet();
         }
     };
 
@@ -47,11 +48,15 @@ final class EnumCodec implements Codec {
 
     @Override
     public @Nullable Object decode(Slice value) {
-        Object constant = byName.get(Values.toString(value));
+        String name = Values.toString(value);
+        Object constant = byName.get(name);
         if (constant != null) {
             return constant;
         }
-        HAS_MET_UNKNOWN.get(type).set(true);
+        Set<String> met = UNKNOWNS_MET.get(type);
+        if (met.size() < 2) {
+            met.add(name);
+        }
         return standIn();
     }
 
@@ -61,12 +66,17 @@ final class EnumCodec implements Codec {
         return byName.get(STAND_IN);
     }
 
+    /** Tells whether the stored constant is unknown, and the only one that the stand-in has stood for. */
+    boolean standsOnlyFor(Slice stored) {
+        return hides(stored) && decode(stored) != null && UNKNOWNS_MET.get(type).size() == 1;
+    }
+
     /** A constant has no room to say what it was read from. So once the stand-in has stood for another, it may do so wherever it is. */
     void requireNoStandIn(Object value) {
-        if (value.equals(standIn()) && HAS_MET_UNKNOWN.get(type).get()) {
+        if (value.equals(standIn()) && !UNKNOWNS_MET.get(type).isEmpty()) {
             throw new MappingException("This " + type.getSimpleName() + "." + STAND_IN
                     + " may stand for a constant that this version does not know, which would be lost. Move such a "
-                    + "value with moveTo, or keep it inside a record. If you mean " + STAND_IN
+                    + "value with moveTo, do not write it back, or keep it inside a record. If you mean " + STAND_IN
                     + " itself, use overwrite.");
         }
     }

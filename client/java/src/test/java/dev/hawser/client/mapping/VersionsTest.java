@@ -250,6 +250,25 @@ class VersionsTest {
     }
 
     @Test
+    void anUnknownConstantThatIsCopiedOverAnotherIsRefusedRatherThanDropped() {
+        enum Bare {
+            UNKNOWN
+        }
+        ObjectMapper<Bare> mapper = ObjectMapper.of(Bare.class);
+        ObjectMapper<NewStatus> newer = ObjectMapper.of(NewStatus.class);
+        ShareWriter statuses = shareWith(newer.encode(NewStatus.QUARANTINED));
+        Key other = Key.of("other");
+        newer.put(statuses, other, NewStatus.EMPTY);
+        Key meant = Key.of("meant");
+        mapper.put(statuses, meant, Bare.UNKNOWN);
+
+        Bare read = Objects.requireNonNull(mapper.get(statuses, KEY));
+
+        assertThatThrownBy(() -> mapper.put(statuses, meant, read)).isInstanceOf(MappingException.class);
+        assertThatThrownBy(() -> mapper.put(statuses, other, read)).isInstanceOf(MappingException.class);
+    }
+
+    @Test
     void anUpdateOfANestedRecordKeepsItsUnknownFields() {
         old.update(share, KEY, Update.set("weight", 2));
         assertThat(share.hasRead(KEY)).isFalse();
