@@ -293,6 +293,40 @@ class LostFilesTest {
         assertThat(cluster.node(3).status().role()).isEqualTo(Role.STOPPED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aSecondForceThatOnlyAnEmptyReplicaObeysDoesNotUseALostTerm(int seed) {
+        var cluster = new Cluster(seed, 3, 3, 1, ReplicationSettings.tiny()).start();
+        cluster.commit(5);
+        for (int force = 0; force < 3; force++) {
+            cluster.runMillis(2_000);
+            // The leader is only cut off, so it keeps its vote and has no use for the order.
+            Node cutOff = cluster.awaitLeader();
+            Node wiped = cluster.node(cutOff.id() % 3 + 1);
+            Node absent = cluster.node(wiped.id() % 3 + 1);
+            cluster.network().isolate(cutOff.id());
+            cluster.runMillis(3_000);
+            int kept = cluster.committed();
+            cluster.commit(10);
+            cluster.runMillis(1_000);
+            absent.crash();
+            wiped.restartWith(new MemoryDisk());
+            cluster.network().heal();
+            cluster.runMillis(100);
+            cluster.history(0).giveUpAfter(kept);
+            cutOff.replica().forceRejoin();
+            wiped.replica().forceRejoin();
+            cluster.commit(20);
+
+            absent.start();
+            cluster.runMillis(3_000);
+
+            assertThat(absent.status().role()).isEqualTo(Role.STOPPED);
+            absent.restartWith(new MemoryDisk());
+            cluster.awaitCaughtUp(absent.id());
+        }
+    }
+
     @Test
     void aCheckpointThatIsDurableBeforeItsGroupsFirstRecordPutsNoOtherGroupInDoubt() {
         var sole = Cluster.of(1);

@@ -1,6 +1,7 @@
 package dev.hawser.replication.replica;
 
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,10 @@ final class Force {
     private final Context context;
     private List<Integer> wanted = List.of();
     private List<Integer> holders = List.of();
+
+    /** The replicas whose terms this one has gone beyond since it accepted the loss. */
+    private final Set<Integer> passed = new TreeSet<>();
+
     private boolean ordered;
     private boolean lacksData;
     private long quietSinceMicros;
@@ -68,6 +73,27 @@ final class Force {
         }
     }
 
+    /**
+     * Sees a message before the participant does. Another replica may know a far later term, as an earlier force leaves one and
+     * an empty disk knows none. So this one goes beyond the term of each that it meets in an election, but only once, or two
+     * would outbid each other for ever.
+     */
+    void onMessage(Participant participant, int from, Envelope envelope) {
+        Message message = envelope.message();
+        boolean elects = message instanceof Message.VoteRequest
+                || message instanceof Message.Vote
+                || message instanceof Message.Abstention;
+        if (elects && context.acceptsLoss() && participant.status().leader() == 0 && passed.add(from)) {
+            if (participant.status().term() - envelope.term() < SKIPPED_TERMS) {
+                skipTerms(participant, envelope.term());
+            }
+        }
+    }
+
+    private void skipTerms(Participant participant, int heardTerm) {
+        participant.skipTerms(heardTerm, context.loop.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS));
+    }
+
     /** Is {@link #tick} for a replica that is still reading its own checkpoint. */
     void tickWhileStarting() {
         quietSinceMicros = context.listenedMicros();
@@ -94,7 +120,8 @@ final class Force {
         }
         lacksData |= context.log.isIncomplete();
         if (!context.acceptsLoss()) {
-            participant.skipTerms(context.loop.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS));
+            passed.clear();
+            skipTerms(participant, 0);
         }
         context.acceptLoss();
         Set<Integer> others = new TreeSet<>(holders);
