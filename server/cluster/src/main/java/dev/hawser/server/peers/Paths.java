@@ -250,6 +250,14 @@ public final class Paths implements Mesh {
                 && isSteady(server);
     }
 
+    /** Tells whether any gateway is up that is ready for processes, or has some. */
+    public boolean isAnyGatewayServing() {
+        return peers.keySet().stream()
+                .map(this::ifUp)
+                .anyMatch(heard -> heard != null
+                        && (heard.heartbeat().takesProcesses() || heard.heartbeat().load() > 0));
+    }
+
     /** Returns the load of each gateway, of those that are up and ready for more. */
     public Map<Integer, Integer> loadsByGateway() {
         Map<Integer, Integer> loads = new TreeMap<>();

@@ -104,7 +104,7 @@ public final class StoreGroup {
                         gauge.periodMicros(),
                         () -> context.sendToGroup(
                                 context.group(),
-                                gauge.sample(context.nowMicros(), state.settled(), areAllGroupsLed())));
+                                gauge.sample(context.nowMicros(), state.settled(), canIdsBeResolved())));
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
@@ -169,12 +169,13 @@ public final class StoreGroup {
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
-    /** The directory's leader does not announce itself, but a replica is fit to lead only while it has one. */
-    private boolean areAllGroupsLed() {
+    /** That takes a gateway, and all leaders. The directory's does not announce itself, but a replica is fit to lead only while it has one. */
+    private boolean canIdsBeResolved() {
         Paths paths = context.paths();
         return IntStream.rangeClosed(1, context.roster().groupCount())
                         .allMatch(group -> paths.group(group).isAnnounced())
-                && context.roster().servers().stream().anyMatch(server -> paths.isFitToLead(server, 0));
+                && context.roster().servers().stream().anyMatch(server -> paths.isFitToLead(server, 0))
+                && paths.isAnyGatewayServing();
     }
 
     private void tidy() {

@@ -9,10 +9,11 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No id can be resolved while a group or the directory is down. That time must not count against the time for which outcomes are kept. */
+/** No id can be resolved while a group, the directory or every gateway is down. That time must not count against the time for which outcomes are kept. */
 class OutcomesInAnOutageTest {
     private static final StoreSettings USUAL = StoreSettings.DEFAULT;
 
@@ -39,5 +40,18 @@ class OutcomesInAnOutageTest {
 
         story.passMillis(25_000);
         assertThat(story.await(process.hawser().resolveAsync(id))).isInstanceOf(Resolution.Expired.class);
+    }
+
+    @Test
+    void anIdResolvesOnceAGatewayIsBack() {
+        TransactionId id = process.hawser().newTransactionId();
+        story.passMillis(2_000);
+
+        story.gateway().kill();
+        story.passMillis(40_000);
+        story.gateway().start();
+        story.passMillis(8_000);
+
+        assertThat(story.await(process.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
     }
 }
