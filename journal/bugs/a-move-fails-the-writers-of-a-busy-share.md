@@ -6,8 +6,10 @@ Reports: K15. Harm: broken promise. State: fixed.
 
 **Cause.** The target asked for the seal as soon as passes stopped shrinking, however long they were.
 
-**Fix.** It asks only after a pass of one piece, or one of at most a second. After three long passes that did not shrink, it has the move called off.
+**Fix.** It asks only after a pass of one piece, or one of at most a second, and it repeats that request for no longer than a second. After three long passes that did not shrink, it has the move called off.
 
 **Cost.** Such a share cannot be moved until it is quieter.
 
 **Test.** `LongMoveTest.aMoveFailsNoTransactionThoughTheShareIsRewrittenFasterThanItIsCopied`, the first reproduction, which failed before the fix.
+
+**Review.** A second person moved a busy share at two rates of writing, and with either leader killed, and no call failed. It broke when the request for the seal was lost for a minute: its repetition sealed the share with all of that minute's writes still to copy, and 86 calls failed. The target now makes an ordinary pass first. `LongMoveTest.aMoveFailsNoTransactionThoughTheRequestForItsSealIsLostForLong` failed before. A request that is delayed that long, and not lost, would still make such a seal. That was not tried.

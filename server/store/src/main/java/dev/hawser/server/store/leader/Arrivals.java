@@ -111,12 +111,20 @@ final class Arrivals {
                 long parkAfterMicros = context.settings().parkAfterMicros();
                 long mostMicros = asked.number() == 0 ? parkAfterMicros / 2 : parkAfterMicros + patienceMicros / 2;
                 patienceMicros = Math.min(2 * patienceMicros, mostMicros);
-                if (asked.number() > 0 && ++repeats > 2) {
+                if (asked.sealing() && !isPassShort()) {
+                    // Much may have been written since the last pass. If the seal has been made, any request finds it.
+                    caughtUp = false;
+                    startPass();
+                } else if (asked.number() > 0 && ++repeats > 2) {
                     startPass();
                 } else {
                     ask(asked);
                 }
             }
+        }
+
+        private boolean isPassShort() {
+            return context.nowMicros() - passBeganAtMicros <= context.paths().silence().microsOf(LONGEST_PAUSE_TICKS);
         }
 
         private void startPass() {
@@ -196,9 +204,7 @@ final class Arrivals {
             int pieces = piece.number() + 1;
             boolean sealWasPutOff = caughtUp;
             boolean shrinks = pieces < piecesOfLastPass;
-            boolean wasShort = context.nowMicros() - passBeganAtMicros
-                    <= context.paths().silence().microsOf(LONGEST_PAUSE_TICKS);
-            caughtUp = pieces == 1 || (!shrinks && wasShort);
+            caughtUp = pieces == 1 || (!shrinks && isPassShort());
             futilePasses = caughtUp ? 0 : futilePasses + (shrinks ? 0 : 1);
             if (futilePasses >= MAX_FUTILE_PASSES) {
                 callOff("it is rewritten faster than it can be copied");
