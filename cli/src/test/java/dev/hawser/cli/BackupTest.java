@@ -224,6 +224,25 @@ class BackupTest {
     }
 
     @Test
+    void aShareWithTheLongestNameIsRestored() throws OutcomeUnknownException {
+        String name = "x".repeat(200);
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            hawser.create(name);
+            hawser.delete(name);
+            SharedCounter visits = hawser.create(name).counter("visits");
+            hawser.run(tx -> visits.add(tx, 7));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            assertThat(hawser.open(name).counter("visits").get(hawser.snapshot())).isEqualTo(7);
+        }
+    }
+
+    @Test
     void aBackupMadeByTheLastReleaseRestoresWithItsReferences() throws IOException {
         Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
 
@@ -429,6 +448,21 @@ class BackupTest {
             assertAll(
                     () -> assertThat(beforeTheRestore).isInstanceOf(Resolution.Unknown.class),
                     () -> assertThat(restored.connect().resolve(halfADayLater)).isInstanceOf(Resolution.Expired.class));
+        }
+    }
+
+    @Test
+    void aClusterThatHasSaidThatAnIdWroteNothingTakesNoBackup() throws IOException {
+        Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
+
+        try (var ordinary = TestCluster.start(SMALL)) {
+            Hawser early = ordinary.connect();
+            TransactionId own = early.newTransactionId();
+            var ofTheOldCluster = new TransactionId(own.owner(), own.origin() + 1, 1);
+            assertThat(early.resolve(ofTheOldCluster)).isInstanceOf(Resolution.NothingWritten.class);
+
+            assertThat(hawser("restore", "-c", ordinary.addresses(), file).failed())
+                    .contains("--for-restore");
         }
     }
 

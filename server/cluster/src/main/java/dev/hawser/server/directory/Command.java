@@ -333,6 +333,10 @@ public sealed interface Command extends Message {
             Refusal.unless(
                     directory.shares().highestId() == 0 && before.backup() == 0,
                     "this cluster already has shares, or has been restored; make a new one with 'hawser init --for-restore'");
+            // It may have said that an id wrote nothing, and the backup may hold that id's commit.
+            Refusal.unless(
+                    before.phase() != Phase.SERVING || state.fencedThrough() == 0,
+                    "applications have already asked this cluster about their transactions; make a new one with 'hawser init --for-restore'");
             return state.with(directory.with(restoring));
         }
 

@@ -29,6 +29,12 @@ public record Provenance(Phase phase, long backup, long startTime) {
         return RESTORING_PREFIX + name + (generation == 0 ? "" : "*" + generation);
     }
 
+    /** Tells whether no share can be asked for by so long a name, even in a restore. */
+    public static boolean isTooLong(String asked) {
+        int added = asked.startsWith(RESTORING_PREFIX) ? restoringName("", Long.MAX_VALUE).length() : 0;
+        return asked.length() > Shares.MAX_NAME_BYTES + added;
+    }
+
     public boolean isRestoring(long thatBackup) {
         return phase == Phase.RESTORING && backup == thatBackup;
     }

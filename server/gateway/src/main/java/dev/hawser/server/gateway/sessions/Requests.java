@@ -13,6 +13,7 @@ import dev.hawser.kernel.wire.ToGateway.Resolve;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.Ticket;
@@ -138,7 +139,7 @@ final class Requests {
 
     /** Other refusals quote the name, so its length comes first. */
     private @Nullable Problem problemWithNames(List<String> names) {
-        return names.stream().anyMatch(name -> name.length() > Shares.MAX_NAME_BYTES)
+        return names.stream().anyMatch(Provenance::isTooLong)
                 ? new Problem(Code.INVALID, "a share's name has 1 to " + Shares.MAX_NAME_BYTES + " bytes in UTF-8")
                 : Rights.lacking(caller.identity(), Right.READ, names);
     }
