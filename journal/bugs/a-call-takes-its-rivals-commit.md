@@ -11,3 +11,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** One more field in the protocol between servers, and in that of the clients.
 
 **Test.** `DeletedShareTest.aCallThatNeverArrivedDoesNotTakeTheCommitOfItsIdsAdopterForItsOwn`, and in `deleted-share.test.ts` "does not take the commit of a process that has adopted its id", which failed before the fix.
+
+**Review.** A second person had three Java processes race for each of 250 ids, in any order, with links cut before or after they sent, and then deleted the share. The one whose write was there always heard *committed*, and no other did. The TypeScript client was only read.

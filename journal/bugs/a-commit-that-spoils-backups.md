@@ -11,3 +11,5 @@ Reports: X4 S3. Harm: lost data. State: fixed.
 **Cost.** `backup` reads its file once more. A backup of 0.2.0 that already holds such an object fails its check, which names the share.
 
 **Test.** Three stories in `RehearsalTest` (`aPatchCannotTake…`, `anAppendThatLandsElsewhere…`) and `BackupFileTest`. All failed before the fix. The first reproduction now passes.
+
+**Review.** A second person fuzzed a group with 18,000 commits that mixed places, appends and patches near the limit, under overlapping prefixes, with prepared attempts and checkpoints between them. Every stored object kept the rules of the restore. A backup with odd names, long keys, objects of 1 MB and 300,000 tiny ones showed [another way to a backup that does not restore](a-long-name-spoils-the-restore.md), and restores since that was mended.

@@ -11,3 +11,5 @@ Reports: P7. Harm: wrong answer. State: fixed.
 **Cost.** A new reason in the client's protocol, the log and checkpoints.
 
 **Test.** `FinalNoTest.aBoundIsStillABoundWhenItsNoIsRepeated`, which failed before the fix. `ApplierTest.aBoundThatCannotHoldIsAFinalNo` now expects the new reason, and `OutcomesTest.aFailedGuardAbortsWithoutARerun` sends it. On real processes it no longer shows.
+
+**Review.** A second person ran 60 calls with a failed bound, a counter that would wrap around, or a failed guard beside a bound that holds, in one group and in two. Their votes were lost, and in some the leader was killed. Each had the right reason.

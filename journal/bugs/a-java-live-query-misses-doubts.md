@@ -11,3 +11,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A query that does not catch the exception has it logged at each doubt on its reads. Its listener is not called, as for any other exception.
 
 **Test.** `WatchersTest.aLiveQueryRunsAgainWhenAnyDoubtOnItsReadsBeginsOrEnds` and `aLiveQueryKeepsNoOldCopyAlive`, which failed before the fix.
+
+**Review.** A second person compared 40 live queries on maps, ranges, queues, lists and counters with fresh runs of them, at 4,800 moments while votes were lost and a group went down. Some query showed a doubt at 151 of them. They never differed.

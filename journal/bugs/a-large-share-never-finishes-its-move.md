@@ -11,3 +11,5 @@ Reports: K14 S8. Harm: hang. State: fixed.
 **Cost.** The source remembers the deletes of all its shares for as long as a pass takes.
 
 **Test.** `LongMoveTest.aShareMovesThoughItsCopyTakesLongerThanDeletesAreRemembered`, the first reproduction, which failed before the fix.
+
+**Review.** A second person moved a share with a delete every second, while the source's leader was killed, while the target's was, and while all requests were lost for 15 s, which is longer than the source remembers a target. Each move ended within 40 s.

@@ -11,3 +11,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A second open takes a round trip, or up to a probe's period, and fails while the cluster is out of reach.
 
 **Test.** `SecondOpenTest`, both of which failed before the fix. Three tests of handles in `ViewsTest` and one in `OutcomesTest` now have their scripted gateway confirm the view, and demand the same as before.
+
+**Review.** A second person ran 600 rounds in the simulation in which a process at another gateway committed or deleted just before the second `open` or `create`, also with a late gateway and a paused process. No copy was stale, and no share a deleted one.

@@ -11,3 +11,5 @@ Reports: X19. Harm: security. State: fixed.
 **Cost.** A program that calls `shares` on more than 50,000 shares must ask for the next page.
 
 **Test.** `BackupTest.theLongestListOfSharesComesInPages`. Before the fix, `hawser status --shares` got no answer from its cluster.
+
+**Review.** A second person took a whole backup of 52,000 shares, so of two pages, whose long names were made of quotation marks, backslashes, and characters of three and four bytes. It had each share once. But [a long name stopped the restore](a-long-name-spoils-the-restore.md), which is mended.

@@ -11,3 +11,5 @@ Reports: V7. Harm: wrong answer. State: fixed.
 **Cost.** Times in a restored cluster are larger, and take a byte or two more on the wire.
 
 **Test.** `BackupTest.aClusterThatAwaitsItsRestoreResolvesNothingAndAfterItKnowsThatLaterIdsAreNotItsOwn`, which failed before the fix. The first reproduction now passes.
+
+**Review.** A second person resolved a late id after a restart of the restored cluster, after a restore of that cluster's own backup, and after a second restore of the first backup. In the last two, an id of the first restored cluster was resolved too. All answered *expired*.

@@ -238,7 +238,8 @@ class BackupTest {
         try (var restored = TestCluster.start(SMALL)) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
             Hawser hawser = restored.connect();
-            assertThat(hawser.open(name).counter("visits").get(hawser.snapshot())).isEqualTo(7);
+            assertThat(hawser.open(name).counter("visits").get(hawser.snapshot()))
+                    .isEqualTo(7);
         }
     }
 

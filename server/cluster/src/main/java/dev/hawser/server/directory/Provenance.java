@@ -31,7 +31,9 @@ public record Provenance(Phase phase, long backup, long startTime) {
 
     /** Tells whether no share can be asked for by so long a name, even in a restore. */
     public static boolean isTooLong(String asked) {
-        int added = asked.startsWith(RESTORING_PREFIX) ? restoringName("", Long.MAX_VALUE).length() : 0;
+        int added = asked.startsWith(RESTORING_PREFIX)
+                ? restoringName("", Long.MAX_VALUE).length()
+                : 0;
         return asked.length() > Shares.MAX_NAME_BYTES + added;
     }
 

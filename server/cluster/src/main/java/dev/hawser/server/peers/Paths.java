@@ -255,7 +255,8 @@ public final class Paths implements Mesh {
         return peers.keySet().stream()
                 .map(this::ifUp)
                 .anyMatch(heard -> heard != null
-                        && (heard.heartbeat().takesProcesses() || heard.heartbeat().load() > 0));
+                        && (heard.heartbeat().takesProcesses()
+                                || heard.heartbeat().load() > 0));
     }
 
     /** Returns the load of each gateway, of those that are up and ready for more. */

@@ -124,7 +124,8 @@ final class Arrivals {
         }
 
         private boolean isPassShort() {
-            return context.nowMicros() - passBeganAtMicros <= context.paths().silence().microsOf(LONGEST_PAUSE_TICKS);
+            return context.nowMicros() - passBeganAtMicros
+                    <= context.paths().silence().microsOf(LONGEST_PAUSE_TICKS);
         }
 
         private void startPass() {
