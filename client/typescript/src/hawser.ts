@@ -11,7 +11,7 @@ import {
   RefusedError,
 } from './errors.js';
 import { requireWellFormed } from './kernel/keys.js';
-import type { Outcome, Resolution } from './outcomes.js';
+import { type Outcome, refused, type Resolution } from './outcomes.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
@@ -39,6 +39,8 @@ export interface ConnectOptions {
 
 /** Where a share was when the cluster was asked. A transaction is quickest if all its shares are in one group. */
 export interface ShareLocation {
+  /** Tells the share from all others that have had or will have its name, for `delete`. It does not survive a restore. */
+  readonly id: number;
   readonly group: number;
   /** The id of the server that was last heard to lead the group, or 0 if none has been. */
   readonly leader: number;
@@ -50,8 +52,6 @@ export class Hawser {
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
   readonly #unfinishedDeletions = new Map<string, number>();
-  /** The names of those that no later order has made lapse, so that they may still begin. */
-  readonly #deletionsUnderWay = new Set<string>();
 
   private constructor(engine: Engine, deadlineMs: number) {
     this.#engine = engine;
@@ -90,7 +90,10 @@ export class Hawser {
     return this.#open(names, false);
   }
 
-  /** Opens shares, and first creates those that do not exist. */
+  /**
+   * Opens shares, and first creates those that do not exist. No deletion whose caller had given up before the call strikes them. That
+   * takes an answer from the cluster's directory, which `open` of a known share does not.
+   */
   create(name: string): Promise<Share>;
   create(names: readonly string[]): Promise<Share[]>;
   create(names: string | readonly string[]): Promise<Share | Share[]> {
@@ -111,27 +114,32 @@ export class Hawser {
   /**
    * Deletes a share and all its objects, for good. It takes the admin right on the share, which need not be open here. Once this has
    * resolved, nothing more commits to the share, and its name is free. Every process that has it open is told. If this rejects as
-   * unavailable after the deletion has begun, the cluster finishes it. If the name has a new share by the time that the call is repeated,
-   * the repeat rejects, and leaves that share alone.
+   * unavailable after the deletion has begun, the cluster finishes it. Repeat it only with the share's id. Without that, the call
+   * means whichever share has the name, though a repeat on the same connection rejects if that is a new one.
    *
+   * @param id what `locate` has said. Only that share is deleted, so any process may repeat the call at any time
    * @returns false if there was no such share
    */
-  async delete(name: string): Promise<boolean> {
+  async delete(name: string, id?: number): Promise<boolean> {
     const { requests } = this.#engine;
     // The request names the share's id, since it may be repeated after another share has taken the name.
     const share = await requests.ask({ kind: 'locate', name }, this.#deadlineMs).then(
       (located) => located.share,
       (failure: unknown) => (failure instanceof NoSuchShareError ? 0 : Promise.reject(failure)),
     );
+    if (id !== undefined && (share === 0 || share !== id)) {
+      if (this.#unfinishedDeletions.get(name) === id) this.#unfinishedDeletions.delete(name);
+      return false;
+    }
     if (share === 0) {
       // An order to create the share may still be on its way, from a call that has given up.
       await requests.ask({ kind: 'delete', share, absentName: name }, this.#deadlineMs);
-      this.#forgetDeletion(name);
+      this.#unfinishedDeletions.delete(name);
       return false;
     }
-    const meant = this.#unfinishedDeletions.get(name) ?? share;
+    const meant = id ?? this.#unfinishedDeletions.get(name) ?? share;
     if (meant !== share) {
-      this.#forgetDeletion(name);
+      this.#unfinishedDeletions.delete(name);
       throw new HawserError(
         `The share '${name}' that an earlier call could not finish deleting is gone. The name now belongs to a new share, ` +
           'which has been left alone. To delete that one too, call again.',
@@ -140,33 +148,21 @@ export class Hawser {
     try {
       await requests.ask({ kind: 'delete', share }, this.#deadlineMs);
     } catch (failure) {
-      if (failure instanceof RefusedError && failure.reason === 'unavailable') {
-        this.#unfinishedDeletions.set(name, share);
-        this.#deletionsUnderWay.add(name);
-      }
-      throw failure;
+      if (!(failure instanceof RefusedError && failure.reason === 'unavailable')) throw failure;
+      this.#unfinishedDeletions.set(name, share);
+      const advice = `To delete this share and no later one, call delete('${name}', ${share}).`;
+      throw new RefusedError(refused('unavailable', `${failure.message} ${advice}`));
     }
-    if (this.#unfinishedDeletions.get(name) === share) this.#forgetDeletion(name);
+    if ((this.#unfinishedDeletions.get(name) ?? 0) <= share) this.#unfinishedDeletions.delete(name);
     // This process drops its own copy at once, or it would be given that if it created the name again.
     this.#engine.onMessage({ kind: 'deleted', shares: [share] });
     return true;
   }
 
-  #forgetDeletion(name: string): void {
-    this.#unfinishedDeletions.delete(name);
-    this.#deletionsUnderWay.delete(name);
-  }
-
-  /** A deletion that got no answer may still be on its way, and must not begin once the name has been created again. */
-  async #callOffDeletion(name: string): Promise<void> {
-    await this.#engine.requests.ask({ kind: 'delete', share: 0, absentName: name }, this.#deadlineMs);
-    this.#deletionsUnderWay.delete(name);
-  }
-
-  /** Asks the cluster which group holds a share, and which server leads that. */
+  /** Asks the cluster which share has a name, which group holds it, and which server leads that. */
   async locate(name: string): Promise<ShareLocation> {
-    const { group, leader } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
-    return { group, leader };
+    const { share, group, leader } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
+    return { id: share, group, leader };
   }
 
   /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. */
@@ -339,9 +335,12 @@ export class Hawser {
   }
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
-    const doomed = create ? [names].flat().filter((name) => this.#deletionsUnderWay.has(name)) : [];
-    if (doomed.length > 0) await Promise.all(doomed.map((name) => this.#callOffDeletion(name)));
-    const shares = await this.#engine.openings.open([names].flat(), create, this.#deadlineMs);
+    const [asked, startMs] = [[names].flat(), performance.now()];
+    if (create && asked.length > 0) {
+      // Any process's deletion that got no answer may still be on its way, and must not strike a share that this returns.
+      await this.#engine.requests.ask({ kind: 'keep', names: [...new Set(asked)] }, this.#deadlineMs);
+    }
+    const shares = await this.#engine.openings.open(asked, create, this.#deadlineMs - (performance.now() - startMs));
     const handles = shares.map((share) => this.#handleOn(share));
     if (handles.every(({ isDeleted }) => !isDeleted)) return typeof names === 'string' ? handles[0]! : handles;
     // The notice of a deletion comes just after the frame that has ended the opening.

@@ -17,7 +17,7 @@ describe('on a real cluster', () => {
     const before = planner.snapshot();
     const deleted: string[] = [];
     planner.watch((_, changes) => deleted.push(...changes.deletedShares!));
-    expect(await operator.locate('call')).toEqual({ group: expect.any(Number), leader: 1 });
+    expect(await operator.locate('call')).toEqual({ id: expect.any(Number), group: expect.any(Number), leader: 1 });
 
     expect(await operator.delete('call')).toBe(true);
 
@@ -134,7 +134,8 @@ test.for(['comes', 'is late'])(
 
     await gateway.deny(id, 'a', 0, SHARE_DELETED, 1, SHIP);
     await (notice === 'comes' ? gateway.deleted(SHIP) : vi.advanceTimersByTimeAsync(500));
-    await gateway.opened(2, NEXT_SHIP, 1);
+    await gateway.done(2);
+    await gateway.opened(3, NEXT_SHIP, 1);
     await gateway.endFrame(200);
 
     expect((await created)?.isDeleted).toBe(false);
@@ -145,10 +146,12 @@ test.for(['comes', 'is late'])(
 test('creating a share that is open here, but has been deleted, gives a new one', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const created = hawser.create('ship');
+  await gateway.done(2);
   await vi.advanceTimersByTimeAsync(250);
 
   await gateway.endFrameAndDelete(200, SHIP, gateway.lastProbe);
-  await gateway.opened(2, NEXT_SHIP, 1);
+  await gateway.done(3);
+  await gateway.opened(4, NEXT_SHIP, 1);
   await gateway.endFrame(300);
 
   expect((await created).isDeleted).toBe(false);

@@ -3,7 +3,7 @@ import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const TICKET = Uint8Array.of(7, 7, 7);
-const CREATE = { kind: 'open', request: 2, names: ['call'], create: true } as const;
+const CREATE = { kind: 'open', request: 3, names: ['call'], create: true } as const;
 
 const hasSent = (gateway: ScriptedGateway, message: ToGateway) =>
   gateway.packets.some((packet) => Buffer.from(packet).includes(Buffer.from(encode(message))));
@@ -22,7 +22,8 @@ async function outwait(gateway: ScriptedGateway, call: Promise<unknown>): Promis
 test('an order is repeated with its ticket in a new session', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   hawser.create('call').catch(() => {});
-  await gateway.ticket(2, TICKET);
+  await gateway.done(2);
+  await gateway.ticket(3, TICKET);
 
   gateway.breakLink();
   await gateway.welcome();
@@ -32,9 +33,11 @@ test('an order is repeated with its ticket in a new session', async () => {
 
 test('a creation whose caller has given up is not confirmed', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
-  await outwait(gateway, hawser.create('call'));
+  const creation = hawser.create('call');
+  await gateway.done(2);
+  await outwait(gateway, creation);
 
-  await gateway.ticket(2, TICKET);
+  await gateway.ticket(3, TICKET);
 
   expect(hasSent(gateway, { kind: 'confirm', ticket: TICKET, order: CREATE })).toBe(false);
 });
@@ -72,17 +75,37 @@ test('a confirmed order is not said to be denied, since another gateway may carr
   expect(await draining).toMatchObject({ reason: 'unavailable' });
 });
 
-test('a creation first calls off a deletion of that name that got no answer', async () => {
+test('a creation first makes sure that no earlier deletion strikes the share, even if that is open', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  let isGiven = false;
+  void hawser.create('ship').then(() => (isGiven = true));
+  await vi.advanceTimersByTimeAsync(250);
+  await gateway.endFrame(200, gateway.lastProbe);
+  expect(hasSent(gateway, { kind: 'keep', request: 2, names: ['ship'] })).toBe(true);
+  expect(isGiven).toBe(false);
+
+  await gateway.done(2);
+  await vi.advanceTimersByTimeAsync(250);
+  await gateway.endFrame(300, gateway.lastProbe);
+  expect(isGiven).toBe(true);
+});
+
+test('a deletion without an answer says how to repeat it', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const deletion = hawser.delete('call');
   await gateway.located(2, 8);
-  await outwait(gateway, deletion);
 
-  hawser.create('call').catch(() => {});
-  await gateway.pulse();
-  expect(hasSent(gateway, { kind: 'delete', request: 4, share: 0, absentName: 'call' })).toBe(true);
-  expect(hasSent(gateway, { ...CREATE, request: 5 })).toBe(false);
+  expect(String(await outwait(gateway, deletion))).toContain("delete('call', 8)");
+});
 
+test('a deletion with an id strikes only that share', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const [late, meant] = [hawser.delete('call', 8), hawser.delete('call', 9)];
+  await gateway.located(2, 9);
+  expect(hasSent(gateway, { kind: 'delete', request: 4, share: 9 })).toBe(false);
+  expect(await late).toBe(false);
+
+  await gateway.located(3, 9);
   await gateway.done(4);
-  expect(hasSent(gateway, { ...CREATE, request: 5 })).toBe(true);
+  expect(await meant).toBe(true);
 });

@@ -58,6 +58,7 @@ const toGateway: ToGateway[] = [
   { kind: 'setAside', shares: [1, 300] },
   { kind: 'reopen', request: 7, shares: [2], views: [300] },
   { kind: 'locate', request: 8, name: 'a' },
+  { kind: 'keep', request: 8, names: ['a'] },
   { kind: 'delete', request: 9, share: 300 },
   { kind: 'confirm', ticket: Uint8Array.of(1, 2), order: { kind: 'delete', request: 9, share: 0, absentName: 'a' } },
   { kind: 'listShares', request: 2, prefix: 'yard/' },

@@ -10,6 +10,7 @@ interface Replies {
   reopen: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
   locate: Incoming<'located'>;
+  keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;
   adopt: Incoming<'adopted'>;

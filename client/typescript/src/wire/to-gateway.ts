@@ -11,6 +11,7 @@ export type Question =
   | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'locate'; name: string }
+  | { kind: 'keep'; names: readonly string[] }
   | { kind: 'delete'; share: number; absentName?: string }
   | { kind: 'resolve'; id: TransactionId }
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
@@ -90,6 +91,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(4).varint(message.request).string(message.prefix);
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
+    case 'keep':
+      return out.byte(51).varint(message.request).list(message.names, (to, name) => to.string(name));
     case 'delete':
       return out
         .byte(33)

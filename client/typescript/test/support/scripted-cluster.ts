@@ -140,6 +140,8 @@ export function readSent(input: Reader) {
         names: input.list(() => input.string()),
         create: input.byte(),
       } as const;
+    case 51:
+      return { kind: 'keep', request: input.varint(), names: input.list(() => input.string()) } as const;
     case 3:
       return { kind: 'close', share: input.varint() } as const;
     case 5:

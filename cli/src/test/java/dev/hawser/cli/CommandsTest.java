@@ -80,6 +80,12 @@ class CommandsTest {
                     .doesNotContain("yard");
             assertThat(run("delete", "-c", addresses, "call/7").out()).isEqualTo("Deleted 'call/7'.\n");
             assertThat(run("delete", "-c", addresses, "call/7").status()).isEqualTo(1);
+
+            hawser.create("call/7");
+            int id = hawser.locate("call/7").id();
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(id - 1)).status()).isEqualTo(1);
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(id)).err()).contains("--id " + id);
+            assertThat(hawser.list("call/")).isEmpty();
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");
         assertThat(fetch(files, "/metrics"))

@@ -57,7 +57,10 @@ public interface Hawser extends AutoCloseable {
     /** Does what {@link #open(List)} does, without blocking. */
     CompletableFuture<List<Share>> openAsync(List<String> names);
 
-    /** Creates the share unless it exists, and opens it. Blocks. */
+    /**
+     * Creates the share unless it exists, and opens it. Blocks. No deletion whose caller had given up before the call strikes the share
+     * that this returns. That takes an answer from the cluster's directory, which {@link #open(String)} of a known share does not.
+     */
     default Share create(String name) {
         return create(List.of(name)).get(0);
     }
@@ -80,16 +83,28 @@ public interface Hawser extends AutoCloseable {
      *
      * @return false if there was no such share
      * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
-     *     cluster finishes it
-     * @throws HawserException if this repeats such a call, and the name has a new share by now. That share is left alone
+     *     cluster finishes it. Repeat it only with {@link #delete(String, int)}, as this call means whichever share has the name
+     * @throws HawserException if this repeats such a call on the same connection, and the name has a new share by now. That share is left
+     *     alone
      */
     boolean delete(String name);
 
-    /** Does what {@link #delete} does, without blocking. */
+    /** Does what {@link #delete(String)} does, without blocking. */
     CompletableFuture<Boolean> deleteAsync(String name);
 
     /**
-     * Asks the cluster which group holds a share, and which server leads that. Blocks.
+     * Does what {@link #delete(String)} does, but only to the share with this {@linkplain ShareLocation#id id}. So any process may repeat
+     * it at any time.
+     *
+     * @return false if the name has no share, or another one
+     */
+    boolean delete(String name, int id);
+
+    /** Does what {@link #delete(String, int)} does, without blocking. */
+    CompletableFuture<Boolean> deleteAsync(String name, int id);
+
+    /**
+     * Asks the cluster which share has a name, which group holds it, and which server leads that. Blocks.
      *
      * @throws NoSuchShareException if there is no such share
      */

@@ -153,6 +153,16 @@ public final class HawserClient implements Hawser {
     }
 
     @Override
+    public boolean delete(String name, int id) {
+        return awaitOrder(() -> engine.questions.delete(name, id));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteAsync(String name, int id) {
+        return orderOffLoop(engine.questions.delete(name, id));
+    }
+
+    @Override
     public ShareLocation locate(String name) {
         return await(() -> engine.questions.locate(name));
     }

@@ -21,7 +21,6 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,15 +49,8 @@ final class Questions {
     private final Views views;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
 
-    /** By name, the deletions that ended without an answer. A repeat of such a call must not delete another share. */
-    private final Map<String, Unfinished> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
-
-    /**
-     * A deletion whose caller got no answer.
-     *
-     * @param mayBegin whether no later order has made it lapse
-     */
-    private record Unfinished(int share, boolean mayBegin) {}
+    /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another share. */
+    private final Map<String, Integer> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
 
     Questions(
             ClientSettings settings,
@@ -82,35 +74,27 @@ final class Questions {
         return ifSendable(
                 copied,
                 () -> onLoop(result -> {
-                    Runnable open = () -> openings.open(copied, create, timeoutMicros, result);
-                    List<CompletableFuture<?>> first = create ? callOffDeletions(copied, result) : List.of();
-                    if (first.isEmpty()) {
-                        open.run();
-                        return;
+                    if (create && !copied.isEmpty()) {
+                        create(copied, result);
+                    } else {
+                        openings.open(copied, false, timeoutMicros, result);
                     }
-                    CompletableFuture.allOf(first.toArray(CompletableFuture<?>[]::new))
-                            .whenComplete((done, failure) -> {
-                                if (failure != null) {
-                                    result.completeExceptionally(unwrapped(failure));
-                                } else if (!inbox.post(open)) {
-                                    failAsClosed(result);
-                                }
-                            });
                 }));
     }
 
-    /** A deletion that got no answer may still be on its way, and must not begin once the name has been created again. */
-    private List<CompletableFuture<?>> callOffDeletions(List<String> names, CompletableFuture<?> call) {
-        List<CompletableFuture<?>> orders = new ArrayList<>();
-        for (String name : names) {
-            Unfinished earlier = unfinishedDeletions.get(name);
-            if (earlier != null && earlier.mayBegin) {
-                orders.add(order(call, number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
-                        .thenRun(() ->
-                                unfinishedDeletions.replace(name, earlier, new Unfinished(earlier.share, false))));
-            }
-        }
-        return orders;
+    /** Any process's deletion that got no answer may still be on its way, and must not strike a share that this returns. */
+    private void create(List<String> names, CompletableFuture<List<Share>> call) {
+        long deadlineMicros = loop.nowMicros() + timeoutMicros;
+        List<String> distinct = names.stream().distinct().toList();
+        Runnable open = () -> openings.open(names, true, Math.max(1, deadlineMicros - loop.nowMicros()), call);
+        var unused = order(call, number -> new ToGateway.Keep(number, distinct), ToProcess.Done.class)
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        call.completeExceptionally(failure);
+                    } else if (!call.isDone() && !inbox.post(open)) {
+                        failAsClosed(call);
+                    }
+                });
     }
 
     /** Fails here for names that would be changed on the wire, or for which a gateway would end every session that repeats them. */
@@ -140,7 +124,7 @@ final class Questions {
     }
 
     CompletableFuture<ShareLocation> locate(String name) {
-        return find(name).thenApply(found -> new ShareLocation(found.group(), found.leader()));
+        return find(name).thenApply(found -> new ShareLocation(found.share(), found.group(), found.leader()));
     }
 
     /**
@@ -149,27 +133,48 @@ final class Questions {
      */
     CompletableFuture<Boolean> delete(String name) {
         return asCall(call -> find(name)
-                .thenCompose(found -> delete(name, found.share(), call))
+                .thenCompose(found -> deleteUnlessNew(name, found.share(), call))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
                         ? deleteAbsent(name, call)
                         : CompletableFuture.failedFuture(failure)));
     }
 
-    private CompletableFuture<Boolean> delete(String name, int share, CompletableFuture<Boolean> call) {
+    CompletableFuture<Boolean> delete(String name, int share) {
+        return asCall(call -> find(name)
+                .thenCompose(found -> found.share() == share
+                        ? orderDeletion(name, share, call)
+                        : CompletableFuture.completedFuture(false))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(deleted -> {
+                    unfinishedDeletions.remove(name, share);
+                    return deleted;
+                }));
+    }
+
+    private CompletableFuture<Boolean> deleteUnlessNew(String name, int share, CompletableFuture<Boolean> call) {
         if (call.isDone()) {
             return call;
         }
-        Unfinished earlier = unfinishedDeletions.get(name);
-        if (earlier != null && earlier.share != share) {
+        Integer earlier = unfinishedDeletions.get(name);
+        if (earlier != null && earlier != share) {
             unfinishedDeletions.remove(name);
             throw new HawserException(
                     ("The share '%s' that an earlier call could not finish deleting is gone. The name now belongs"
                                     + " to a new share, which has been left alone. To delete that one too, call again.")
                             .formatted(name));
         }
+        return orderDeletion(name, share, call);
+    }
+
+    private CompletableFuture<Boolean> orderDeletion(String name, int share, CompletableFuture<Boolean> call) {
+        if (call.isDone()) {
+            return call;
+        }
         call.whenComplete((deleted, failure) -> {
             if (failure == null) {
-                unfinishedDeletions.computeIfPresent(name, (unused, other) -> other.share <= share ? null : other);
+                unfinishedDeletions.computeIfPresent(name, (unused, other) -> other <= share ? null : other);
             } else if (failure instanceof UnavailableException || call.isCancelled()) {
                 rememberUnfinished(name, share);
             }
@@ -178,12 +183,18 @@ final class Questions {
                 .thenApply(done -> {
                     views.onDeleted(List.of(share));
                     return true;
-                });
+                })
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        unwrapped(failure) instanceof UnavailableException unanswered
+                                ? new UnavailableException(
+                                        "%s To delete this share and no later one, call delete(\"%s\", %d)."
+                                                .formatted(unanswered.getMessage(), name, share))
+                                : failure));
     }
 
     private void rememberUnfinished(String name, int share) {
         synchronized (unfinishedDeletions) {
-            unfinishedDeletions.put(name, new Unfinished(share, true));
+            unfinishedDeletions.put(name, share);
             if (unfinishedDeletions.size() > MAX_UNANSWERED) {
                 unfinishedDeletions.remove(
                         unfinishedDeletions.keySet().iterator().next());

@@ -181,6 +181,7 @@ class ViewsTest extends ClientStory {
     void aCreateSurvivesTheFailureOfAnOpenOfTheSameShare() {
         var opening = client.openAsync(List.of("gate"));
         client.createAsync(List.of("gate"));
+        gateway.send(new ToProcess.Done(gateway.take(ToGateway.Keep.class).request()));
 
         gateway.send(new ToProcess.Failed(
                 gateway.take(ToGateway.Open.class).request(), problem(Problem.Code.NO_SUCH_SHARE)));

@@ -94,6 +94,16 @@ final class TracedHawser implements Hawser {
     }
 
     @Override
+    public boolean delete(String name, int id) {
+        return hawser.delete(name, id);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deleteAsync(String name, int id) {
+        return hawser.deleteAsync(name, id);
+    }
+
+    @Override
     public ShareLocation locate(String name) {
         return hawser.locate(name);
     }

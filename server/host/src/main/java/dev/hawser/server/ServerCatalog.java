@@ -201,6 +201,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public void keep(List<String> names, Loop loop, Answer<Boolean> answer) {
+        Answer<Boolean> onLoop = answer.on(loop);
+        control.loop().execute(() -> deletions.keep(names, onLoop.after(directory -> onLoop.accept(true))));
+    }
+
+    @Override
     public void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
         Answer<Integer> onLoop = answer.on(loop);
         control.loop()

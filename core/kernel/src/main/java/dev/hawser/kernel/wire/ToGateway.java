@@ -352,6 +352,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Comes before each creation, so that no earlier deletion strikes these shares afterwards. The answer is {@code Done}. */
+    record Keep(int request, List<String> names) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(51).writeVarint(request).writeStrings(names);
+        }
+    }
+
     /** Passes on the bookmarks that a shortcut has brought, so that the main session can watch over them too. */
     record Bookmarks(List<Bookmark> bookmarks) implements ToGateway {
         @Override
@@ -388,6 +396,7 @@ public sealed interface ToGateway extends Message {
             case 35 -> new Overloaded();
             case 10 -> new Renew(in.readString());
             case 50 -> new Confirm(Slice.of(in.readBytes()), readOrder(in.readByte(), in));
+            case 51 -> new Keep(in.readInt(), in.readList(ByteReader::readString));
             case 14 -> new Have(in.readVarint());
             case 15 -> new Adopt(in.readInt(), TxId.read(in), in.readLong());
             case 16 -> new Leave();

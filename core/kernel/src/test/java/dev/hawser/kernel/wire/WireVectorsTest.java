@@ -90,6 +90,7 @@ class WireVectorsTest {
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
         messages.put("reopen", new ToGateway.Reopen(7, List.of(2), List.of(300L)));
         messages.put("locate", new ToGateway.Locate(8, "a"));
+        messages.put("keep", new ToGateway.Keep(8, List.of("a")));
         messages.put("delete", new ToGateway.Delete(9, 300));
         messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));

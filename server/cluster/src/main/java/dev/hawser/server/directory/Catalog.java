@@ -76,6 +76,9 @@ public interface Catalog extends Roster {
     /** Deletes a share, and answers with its id once its name is free. The caller has checked the right to. */
     void delete(ShareEntry share, Confirmation confirmation, Loop loop, Answer<Integer> answer);
 
+    /** Makes sure that no earlier order deletes any of these shares later. It fails as unavailable while one is being deleted. */
+    void keep(List<String> names, Loop loop, Answer<Boolean> answer);
+
     /** Makes sure that no earlier order creates a share of this name later, and answers with 0. */
     void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer);
 

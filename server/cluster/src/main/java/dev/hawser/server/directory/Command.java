@@ -361,6 +361,40 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Notes that somebody is about to be given a ticket to delete a share, unless that has been noted. */
+    record AskDelete(int share, long time) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Shares shares = state.directory().shares();
+            ShareEntry entry = shares.get(share);
+            return entry != null && entry.deletionAskedAt() == 0
+                    ? state.with(state.directory().with(shares.with(entry.withDeletionAskedAt(Math.max(1, time)))))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(22).writeVarint(share).writeVarint(time);
+        }
+    }
+
+    /** Takes that note away. It is only logged as an order on the share's name, which makes all those tickets lapse. */
+    record CallOffDelete(int share) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Shares shares = state.directory().shares();
+            ShareEntry entry = shares.get(share);
+            return entry != null && !entry.deleting()
+                    ? state.with(state.directory().with(shares.with(entry.withDeletionAskedAt(0))))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(23).writeVarint(share);
+        }
+    }
+
     /** Decides to delete a share. There is no way back, and whoever leads the directory sees it through. */
     record BeginDelete(int share) implements Command {
         @Override
@@ -477,6 +511,8 @@ public sealed interface Command extends Message {
             case 15 -> new SetBalancing(in.readBoolean());
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
+            case 22 -> new AskDelete(in.readInt(), in.readVarint());
+            case 23 -> new CallOffDelete(in.readInt());
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());

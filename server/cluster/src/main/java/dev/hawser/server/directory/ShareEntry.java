@@ -14,6 +14,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * @param movingTo the group to which it is moving, or 0
  * @param callingOff whether the move under way is to be called off, if it is not too late for that
  * @param deleting whether its deletion has begun. It keeps its name until its group has logged that
+ * @param deletionAskedAt 0, or the cluster time since which somebody may hold a ticket to delete it
  */
 public record ShareEntry(
         int id,
@@ -24,14 +25,15 @@ public record ShareEntry(
         int moves,
         int movingTo,
         boolean callingOff,
-        boolean deleting) {
+        boolean deleting,
+        long deletionAskedAt) {
     public ShareEntry(int id, String name, int group) {
         this(id, name, 0, group, false);
     }
 
     /** Makes the entry of a share that has never moved. */
     public ShareEntry(int id, String name, long generation, int group, boolean deleting) {
-        this(id, name, generation, group, group, 0, 0, false, deleting);
+        this(id, name, generation, group, group, 0, 0, false, deleting, 0);
     }
 
     public boolean isMoving() {
@@ -39,15 +41,19 @@ public record ShareEntry(
     }
 
     ShareEntry moving(int to, boolean calledOff) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting);
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt);
     }
 
     ShareEntry afterMove(int to) {
-        return new ShareEntry(id, name, generation, to, firstGroup, moves + 1, 0, false, deleting);
+        return new ShareEntry(id, name, generation, to, firstGroup, moves + 1, 0, false, deleting, deletionAskedAt);
     }
 
     ShareEntry beingDeleted() {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, true);
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, true, deletionAskedAt);
+    }
+
+    ShareEntry withDeletionAskedAt(long time) {
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, time);
     }
 
     void write(ByteWriter out) {
@@ -59,7 +65,8 @@ public record ShareEntry(
                 .writeVarint(moves)
                 .writeVarint(movingTo)
                 .writeBoolean(callingOff)
-                .writeBoolean(deleting);
+                .writeBoolean(deleting)
+.writeVarint(deletionAskedAt);
     }
 
     static ShareEntry read(ByteReader in) {
@@ -72,7 +79,8 @@ public record ShareEntry(
                 in.readInt(),
                 in.readInt(),
                 in.readBoolean(),
-                in.readBoolean());
+                in.readBoolean(),
+in.readVarint());
         ByteReader.require(share.name.length() <= Shares.MAX_NAME_BYTES, "a share's name is too long");
         return share;
     }

@@ -143,6 +143,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public void keep(List<String> names, Loop loop, Answer<Boolean> answer) {
+        answer.on(loop).accept(true);
+    }
+
+    @Override
     public void deleteAbsent(String name, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
         answer.on(loop).accept(0);
     }

@@ -58,6 +58,21 @@ class CrowdedOrdersTest {
     }
 
     @Test
+    void frequentCreationsDoNotKeepADistantDeletionOut() {
+        SimulatedClient creator = story.connect("share0");
+        SimulatedClient deleter = story.connect("share0");
+        story.cluster.links().lengthen(deleter.name(), Micros.ofMillis(200));
+
+        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1");
+        while (!deletion.isDone()) {
+            var unused = creator.hawser().createAsync(List.of("share1"));
+            story.passMillis(50);
+        }
+
+        assertThat(deletion).isCompletedWithValue(true);
+    }
+
+    @Test
     void distantProcessesDeleteAShareThatIsGone() {
         List<SimulatedClient> clients = connect(100);
         clients.forEach(client -> story.cluster.links().lengthen(client.name(), Micros.ofMillis(75)));

@@ -8,6 +8,7 @@ import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
@@ -23,6 +24,9 @@ import java.util.Set;
  *
  * <p>Each step is safe to repeat. The server that was asked takes them at once, and whichever server leads the share's group takes up any
  * that it finds unfinished in the directory.
+ *
+ * <p>A deletion whose caller has given up may still be on its way, and must not strike a share that {@code create} has returned since. So
+ * a ticket to delete a share is drawn only from a version that notes it, and every creation first has the share {@linkplain #keep kept}.
  */
 public final class Deletions {
     private final Loop loop;
@@ -48,17 +52,64 @@ public final class Deletions {
     /** Answers with a version that lacks the share. After a failure as unavailable, the deletion may still take place. */
     public void delete(ShareEntry doomed, Confirmation confirmation, Answer<Directory> answer) {
         int id = doomed.id();
-        client.order(
-                Orders.aboutShare(doomed.name()), new Command.BeginDelete(id), confirmation, answer.after(directory -> {
-                    ShareEntry share = directory.shares().get(id);
-                    if (share == null) {
-                        answer.accept(directory);
-                    } else {
-                        waiters.add(new Waiter(
-                                share, loop.nowMicros() + paths.silence().patienceMicros(), answer));
-                        askGroup(share);
-                    }
-                }));
+        Ticket ticket = confirmation.ticket();
+        Runnable ask = () -> askToConfirm(id, confirmation, answer);
+        if (ticket == null) {
+            ask.run();
+            return;
+        }
+        var order = new Command.Ordered(ticket, Orders.aboutShare(doomed.name()), new Command.BeginDelete(id));
+        client.submit(order, ask, answer.after(directory -> {
+            ShareEntry share = directory.shares().get(id);
+            if (share == null) {
+                answer.accept(directory);
+            } else {
+                waiters.add(new Waiter(share, loop.nowMicros() + paths.silence().patienceMicros(), answer));
+                askGroup(share);
+            }
+        }));
+    }
+
+    private void askToConfirm(int id, Confirmation confirmation, Answer<Directory> answer) {
+        client.submit(new Command.AskDelete(id, client.clusterTime()), answer.after(directory -> {
+            ShareEntry share = copy.shares().get(id);
+            if (share != null && share.deletionAskedAt() == 0) {
+                // A creation has taken the note away already, and later ones would not know of this ticket.
+                askToConfirm(id, confirmation, answer);
+            } else {
+                confirmation.ask().accept(client.drawTicket(List.of()));
+            }
+        }));
+    }
+
+    /**
+     * Answers once no ticket from before the call can delete any of the shares. It fails as unavailable while one is being deleted, or while
+     * the caller of a deletion has had too little time to confirm it. Otherwise frequent creations could keep a deletion out for ever.
+     */
+    public void keep(List<String> names, Answer<Directory> answer) {
+        client.refresh(answer.after(directory -> {
+            ShareEntry threatened = names.stream()
+                    .map(directory.shares()::get)
+                    .filter(share -> share != null && (share.deleting() || share.deletionAskedAt() != 0))
+                    .findFirst()
+                    .orElse(null);
+            if (threatened == null) {
+                answer.accept(directory);
+            } else if (threatened.deleting()
+                    || client.clusterTime() - threatened.deletionAskedAt()
+                            < paths.silence().unreachableMicros()) {
+                answer.fail(new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        "an earlier share '" + threatened.name() + "' is still being deleted"));
+            } else {
+                var order = new Command.Ordered(
+                        client.drawTicket(List.of()),
+                        Orders.aboutShare(threatened.name()),
+                        new Command.CallOffDelete(threatened.id()));
+                Runnable lookAgain = () -> keep(names, answer);
+                client.submit(order, lookAgain, answer.after(next -> lookAgain.run()));
+            }
+        }));
     }
 
     /** Deletes nothing, as no share has the name, but makes earlier orders to create one lapse. */

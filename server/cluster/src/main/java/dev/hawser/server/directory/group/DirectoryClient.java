@@ -113,6 +113,10 @@ public final class DirectoryClient {
         return new Ticket(loop.random().nextLong(), copy.version(), clock.now() + silence.patienceMicros(), outages);
     }
 
+    long clusterTime() {
+        return clock.now();
+    }
+
     public boolean hasExpired(Ticket ticket) {
         return ticket.expiry() < clock.now();
     }

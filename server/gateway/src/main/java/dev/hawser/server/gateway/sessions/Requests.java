@@ -88,6 +88,8 @@ final class Requests {
             list(list, bytes + LARGE_REPLY_BYTES);
         } else if (message instanceof ToGateway.Locate locate) {
             locate(locate, bytes);
+        } else if (message instanceof ToGateway.Keep keep) {
+            keep(keep, bytes);
         } else {
             throw new MalformedException("a session has only one hello");
         }
@@ -119,10 +121,6 @@ final class Requests {
 
     private void open(Open open, Confirmation confirmation, int bytes) {
         List<String> names = open.names();
-        if (names.isEmpty() || names.size() > MAX_SHARES) {
-            fail(open.request(), new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares"));
-            return;
-        }
         if (admit(open.request(), bytes, problemWithNames(names))) {
             // An open that is held back keeps its room in the budget.
             Answer<List<ShareEntry>> joining =
@@ -139,6 +137,9 @@ final class Requests {
 
     /** Other refusals quote the name, so its length comes first. */
     private @Nullable Problem problemWithNames(List<String> names) {
+        if (names.isEmpty() || names.size() > MAX_SHARES) {
+            return new Problem(Code.INVALID, "an open names from 1 to " + MAX_SHARES + " shares");
+        }
         return names.stream().anyMatch(Provenance::isTooLong)
                 ? new Problem(Code.INVALID, "a share's name has 1 to " + Shares.MAX_NAME_BYTES + " bytes in UTF-8")
                 : Rights.lacking(caller.identity(), Right.READ, names);
@@ -272,6 +273,22 @@ final class Requests {
                 int leader = services.routes().leaderOf(share.group());
                 caller.send(new ToProcess.Located(locate.request(), share.id(), share.group(), leader));
             }));
+        }
+    }
+
+    /** Whoever could not have created a share only opens it, and has no say in its deletion. */
+    private void keep(ToGateway.Keep keep, int bytes) {
+        if (!admit(keep.request(), bytes, problemWithNames(keep.names()))) {
+            return;
+        }
+        Answer<Boolean> done = answer(keep.request(), bytes, kept -> caller.send(new ToProcess.Done(keep.request())));
+        List<String> creatable = keep.names().stream()
+                .filter(name -> caller.identity().may(Right.WRITE, name))
+                .toList();
+        if (creatable.isEmpty()) {
+            done.accept(true);
+        } else {
+            services.catalog().keep(creatable, loop, done);
         }
     }
 
