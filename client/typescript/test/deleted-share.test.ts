@@ -156,3 +156,54 @@ test('creating a share that is open here, but has been deleted, gives a new one'
 
   expect((await created).isDeleted).toBe(false);
 });
+
+/** Starts a call that writes to the ship unless the yard says that it has left, which the process is about to hear. */
+async function startOnStaleRead(withId = false) {
+  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+  const outcome = hawser
+    .tryTransact((tx) => (yard.has(tx, 'left') ? yard : ship).put(tx, 'a', 'box'), {
+      id: withId ? hawser.newTransactionId() : undefined,
+    })
+    .catch((failure) => failure);
+  await vi.advanceTimersByTimeAsync(0);
+  const { id } = gateway.sent('submit')[0]!;
+  const hearNews = async () => {
+    await gateway.entry(1, 150, putSlot('left', 'yes'));
+    await gateway.endFrameAndDelete(150, SHIP);
+  };
+  return { gateway, outcome, id, hearNews };
+}
+
+test.for(['denied', 'refused', 'resolved'])(
+  'a body that a stale read has led to a deleted share runs again once its attempt is %s',
+  async (how) => {
+    const { gateway, outcome, id, hearNews } = await startOnStaleRead();
+    if (how === 'resolved') {
+      gateway.breakLink();
+      await gateway.welcome();
+    }
+    await hearNews();
+
+    await (how === 'denied' ? gateway.deny(id, 'a', 0, SHARE_DELETED, 1, SHIP) : gateway.refuse(id));
+    if (how === 'resolved') await gateway.resolved(2);
+
+    const next = gateway.sent('submit').at(-1)!;
+    expect(next.number).toBe(2);
+    expect(next.id === id).toBe(how !== 'resolved');
+    await gateway.commit(next.id, 200, 2);
+    await gateway.endFrame(200);
+    expect(await outcome).toMatchObject({ status: 'committed' });
+  },
+);
+
+test("but is aborted if it had to resolve an id that is the application's", async () => {
+  const { gateway, outcome, id, hearNews } = await startOnStaleRead(true);
+  gateway.breakLink();
+  await gateway.welcome();
+  await hearNews();
+  await gateway.refuse(id);
+
+  await gateway.resolved(2);
+
+  expect(await outcome).toMatchObject({ status: 'aborted', reason: 'fenced' });
+});

@@ -9,11 +9,12 @@ const ADOPTED_BASE = 2 ** 30;
  *
  * 1. The cluster gives all copies of one attempt one verdict, committed or denied, and applies the attempt once at most. So
  *    sending a copy is always safe.
- * 2. Two different attempts could both commit. So the next attempt begins only after a denial of the one before. An answer counts
- *    only if it names the attempt that is open, since the answer to a copy of an earlier one can come at any time.
+ * 2. Two different attempts could both commit. So the next attempt begins only after a denial of the one before, or once step 3
+ *    shows that it was not applied. An answer counts only if it names the attempt that is open, since the answer to a copy of an
+ *    earlier one can come at any time.
  * 3. A refusal is no verdict. It says that one copy was never passed on, and nothing about the others, and no copy gets two. So
  *    the open attempt may have been applied exactly if it writes, and more copies were sent than refused.
- * 4. All earlier attempts were denied. So the transaction is *committed* if the last attempt has that verdict, *unknown* if that
+ * 4. No earlier attempt was applied. So the transaction is *committed* if the last attempt has that verdict, *unknown* if that
  *    attempt may have been applied, and otherwise it was not applied. Once its caller has been told, no copy is sent, so it never will be.
  */
 export class Attempts {
@@ -57,6 +58,12 @@ export class Attempts {
     if (kind === 'refused') this.#check(this.#copiesNotRefused-- > 0, 'a copy is refused that was not sent');
     else this.#state = kind === 'committed' ? 'committed' : 'noneOpen';
     return true;
+  }
+
+  /** Closes an open attempt that cannot have been applied. No copy of it is sent any more, so the next may begin. */
+  abandon(): void {
+    this.#check(this.#state === 'open' && !this.isOutcomeUnknown, 'an attempt is abandoned');
+    this.#state = 'noneOpen';
   }
 
   /** Ends the transaction, and checks what its caller is told. */

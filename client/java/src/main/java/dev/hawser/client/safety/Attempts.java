@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The cluster gives all copies of one attempt one verdict, committed or denied, and applies the attempt once at most. So
  *       sending a copy is always safe.
- *   <li>Two different attempts could both commit. So the next attempt begins only after a denial of the one before. An answer
- *       counts only if it names the attempt that is open, since the answer to a copy of an earlier one can come at any time.
+ *   <li>Two different attempts could both commit. So the next attempt begins only after a denial of the one before, or once
+ *       step 3 shows that it was not applied. An answer counts only if it names the attempt that is open, since the answer to a copy of an earlier one can come at any time.
  *   <li>A refusal is no verdict. It says that one copy was never passed on, and nothing about the others, and no copy gets
  *       two. So the open attempt may have been applied exactly if it writes, and more copies were sent than refused.
- *   <li>All earlier attempts were denied. So the transaction is <i>committed</i> if the last attempt has that verdict,
+ *   <li>No earlier attempt was applied. So the transaction is <i>committed</i> if the last attempt has that verdict,
  *       <i>unknown</i> if that attempt may have been applied, and otherwise it was not applied. Once its caller has been told,
  *       no copy is sent, so it never will be.
  * </ol>
@@ -86,6 +86,12 @@ public final class Attempts {
         invariant(copiesNotRefused > 0, "attempt %s has more refusals than copies", attempt);
         copiesNotRefused--;
         return true;
+    }
+
+    /** Closes an open attempt that cannot have been applied. No copy of it is sent any more, so the next may begin. */
+    public void abandon() {
+        invariant(state == State.OPEN && !isOutcomeUnknown(), "attempt %s is abandoned, but may be applied", number);
+        state = State.NONE_OPEN;
     }
 
     /** Tells whether the outcome would be unknown, if the transaction ended now. */

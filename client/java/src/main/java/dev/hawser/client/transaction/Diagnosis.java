@@ -94,14 +94,6 @@ final class Diagnosis {
         return refused(Problems.toRefusal(problem), problem.text());
     }
 
-    /** A gateway refuses an attempt on a share once it has told the process of the deletion. */
-    Ending refused(Problem problem, Submission attempt) {
-        ShareHandle deleted = attempt.deletedShare();
-        return deleted == null
-                ? refused(problem)
-                : Ending.threw(deleted.identity().absence());
-    }
-
     /** Refuses a call that cannot get through the process's queue in time. */
     Ending refusedByAdmission() {
         return calls.admission.viewStandsStill() ? staleView() : refused(RefusalReason.OVERLOADED, Admission.TOO_FAST);

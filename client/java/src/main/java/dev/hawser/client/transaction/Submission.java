@@ -91,6 +91,12 @@ final class Submission {
         return shares.stream().filter(ShareHandle::isDeleted).findFirst().orElse(null);
     }
 
+    boolean readsAnOpenShare() {
+        return IntStream.range(0, shares.size())
+                .anyMatch(i -> !shares.get(i).isClosed()
+                        && !attempt.parts().get(i).reads().isEmpty());
+    }
+
     Stream<ShareHandle> writtenShares() {
         return IntStream.range(0, shares.size())
                 .filter(i -> !attempt.parts().get(i).writes().isEmpty())

@@ -1,10 +1,12 @@
 package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
@@ -17,7 +19,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A register in one group always names the slot, in another, that holds a box. So no update of that slot can truly fail. */
 class FinalNoTest {
@@ -84,10 +85,21 @@ class FinalNoTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-stale-read-passes-for-a-failed-guard.md",
-            withExceptions = AssertionError.class)
     void aBodyThatAStaleReadHasLedToADeletedShareRunsAgain() {
+        var noting = noteWhileTheShipIsDeleted(true);
+
+        assertThat(noting).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+    }
+
+    @Test
+    void aBodyThatACurrentReadHasLedToADeletedShareThrows() {
+        var noting = noteWhileTheShipIsDeleted(false);
+
+        assertThat(noting).isDone();
+        assertThatThrownBy(noting::join).hasCauseInstanceOf(ShareDeletedException.class);
+    }
+
+    private CompletableFuture<? extends Outcome<?>> noteWhileTheShipIsDeleted(boolean registerChanges) {
         story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", "share2")));
         story.passMillis(500);
         Map<String, Share> handles = Map.of("share2", weigher.share("share2"), YARD, weigher.share(YARD));
@@ -101,12 +113,13 @@ class FinalNoTest {
                     .append(tx, "weighed");
         });
         story.passMillis(20);
-        story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", YARD)));
+        if (registerChanges) {
+            story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", YARD)));
+        }
         story.await(mover.hawser().deleteAsync("share2"));
         mend.run();
         story.passMillis(3_000);
-
-        assertThat(noting).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+        return noting;
     }
 
     private static void assertAbortedAtOnce(Outcome<?> outcome, AbortReason reason) {
