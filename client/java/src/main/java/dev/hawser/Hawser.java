@@ -229,6 +229,8 @@ public interface Hawser extends AutoCloseable {
     /**
      * Runs a read-only block now, and again whenever something that it last read has changed, and gives each result to
      * the listener. Both run on the executor, one at a time. Changes that come close together may cause one run.
+     * What the block throws is logged, and the listener is not called. A listener that shows its last result needs a block that catches
+     * {@link InDoubtException} and {@link ShareUnavailableException}.
      */
     default <T extends @Nullable Object> Subscription liveQuery(
             Executor executor, Function<Snapshot, T> query, Consumer<? super T> listener) {

@@ -7,6 +7,7 @@ import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
@@ -68,6 +69,58 @@ class StaleJudgementTest extends ClientStory {
 
         assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("NOTHING_CHANGED");
         assertNothingSubmitted();
+    }
+
+    @Test
+    void aBodyThatAStaleReadHasLedToADeletedShareRunsAgainUnderANewIdIfItHadToResolveItsOwn() {
+        var call = resolveAfterDeletion(TransactionOptions.DEFAULT);
+
+        Attempt second = submitted();
+        commit(second, 102);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+        assertThat(second.id().birth()).as("the birth of its id").isEqualTo(101);
+    }
+
+    @Test
+    void suchABodyIsAbortedIfThatIdIsTheApplications() {
+        var call = resolveAfterDeletion(TransactionOptions.DEFAULT.withId(client.newTransactionId()));
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("FENCED");
+    }
+
+    @Test
+    void suchABodyRunsAgainIfItsOnlyCopyWasRefused() {
+        var call = loadBerthWhileSlotIsFull(TransactionOptions.DEFAULT);
+        emptySlotAndDeleteBerth(submitted());
+
+        commit(submitted(), 102);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private CompletableFuture<? extends Outcome<?>> resolveAfterDeletion(TransactionOptions options) {
+        var call = loadBerthWhileSlotIsFull(options);
+        Attempt first = submitted();
+        reconnect();
+        gateway.takeAll(ToGateway.Submit.class);
+        emptySlotAndDeleteBerth(first);
+        int request = gateway.take(ToGateway.Resolve.class).request();
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
+        return call;
+    }
+
+    private CompletableFuture<? extends Outcome<?>> loadBerthWhileSlotIsFull(TransactionOptions options) {
+        return client.runAsync(
+                options, tx -> write(tx, read(tx, "yard", "slot").equals("full") ? "berth" : "yard", "a", "box"));
+    }
+
+    private void emptySlotAndDeleteBerth(Attempt refused) {
+        gateway.send(
+                entry(YARD, 101, foreign(1), put("slot", "empty")),
+                end(101),
+                new ToProcess.Deleted(List.of(BERTH)),
+                new ToProcess.Refused(refused.id(), 1, problem(Problem.Code.NO_SUCH_SHARE)));
     }
 
     private CompletableFuture<? extends Outcome<?>> fillSlot(TransactionOptions options) {

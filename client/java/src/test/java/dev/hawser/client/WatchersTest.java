@@ -199,6 +199,19 @@ class WatchersTest extends ClientStory {
         assertThat(shown).containsExactly("full absent", "? ?", "full ?");
     }
 
+    @Test
+    void aLiveQueryThatDoesNotCatchADoubtGivesNoResultUntilThatEnds() {
+        List<String> shown = new ArrayList<>();
+        client.liveQuery(loop, snapshot -> read(snapshot, "yard", "slot"), shown::add);
+        loop.settle();
+
+        gateway.send(entry(YARD, 101, foreign(1), doubt(foreign(1), "slot")), end(101));
+        assertThat(shown).containsExactly("full");
+        gateway.send(entry(YARD, 102, foreign(1), put("slot", "empty"), settle(foreign(1))), end(102));
+
+        assertThat(shown).containsExactly("full", "empty");
+    }
+
     private static String readOrDoubt(Snapshot snapshot, String key) {
         try {
             return read(snapshot, "yard", key);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ConnectionState;
 import dev.hawser.EntryChange;
 import dev.hawser.Hawser;
+import dev.hawser.InDoubtException;
 import dev.hawser.Index;
+import dev.hawser.ShareUnavailableException;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
@@ -163,8 +165,15 @@ class SamplesTest {
 
         Subscription tracking = hawser.liveQuery(
                 uiThread,
-                snapshot -> byNumber.findAny(snapshot, "MSKU1"),
-                found -> shown.add(found == null ? "not in the yard" : found.getKey()));
+                snapshot -> {
+                    try {
+                        var found = byNumber.findAny(snapshot, "MSKU1");
+                        return found == null ? "not in the yard" : found.getKey();
+                    } catch (InDoubtException | ShareUnavailableException outage) {
+                        return "not known for now";
+                    }
+                },
+                shown::add);
 
         assertThat(shown.take()).isEqualTo("A-12");
         hawser.run(tx -> yard.delete(tx, "A-12"));
