@@ -4,12 +4,14 @@ import { formatId, parseId, type TransactionId } from '../wire/id.js';
 const MAX_UNUSED = 250_000;
 const MAX_REMEMBERED = 10_000;
 const FAR_AHEAD_MICROS = 30 * 60e6;
+const ORIGIN_GAP_MS = 10_000;
 
 /**
  * Mints ids, and says how far their outcomes have been heard.
  *
  * Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
- * after an unknown outcome that number must never rise again, and the process takes a new origin.
+ * after an unknown outcome that number must never rise again, and the process takes a new origin. Gateways ration those, so
+ * it does that only now and then, and acknowledges nothing meanwhile.
  */
 export class Ids {
   readonly #ownOrigins = new Set<bigint>();
@@ -17,6 +19,9 @@ export class Ids {
   readonly #usedForOthers = new Set<TransactionId>();
   #owner = -1;
   #origin = 0n;
+  /** Whether an outcome of that origin is unknown. */
+  #isSpoilt = false;
+  #nextOriginAtMs = -Infinity;
   #lastBirth = 0;
   #loggedTime = 0;
   #lastEstimate: { from: ClusterTime; origin: bigint; birth: number } | undefined;
@@ -33,10 +38,14 @@ export class Ids {
   }
 
   onUnknown(id: TransactionId): void {
-    if (this.mayAcknowledge(id)) this.#takeOrigin();
+    if (this.mayAcknowledge(id)) this.#isSpoilt = true;
   }
 
   mint(): TransactionId {
+    if (this.#isSpoilt && performance.now() >= this.#nextOriginAtMs) {
+      this.#nextOriginAtMs = performance.now() + ORIGIN_GAP_MS;
+      this.#takeOrigin();
+    }
     this.#lastBirth = Math.max(this.#lastBirth + 1, this.#loggedTime);
     return formatId({ owner: this.#owner, origin: this.#origin, birth: this.#lastBirth });
   }
@@ -81,11 +90,12 @@ export class Ids {
   }
 
   mayAcknowledge(id: TransactionId): boolean {
-    return parseId(id).origin === this.#origin;
+    return !this.#isSpoilt && parseId(id).origin === this.#origin;
   }
 
   #takeOrigin(): void {
     this.#origin = this.#drawOrigin();
+    this.#isSpoilt = false;
   }
 
   #drawOrigin(): bigint {

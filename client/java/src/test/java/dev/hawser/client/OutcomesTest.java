@@ -220,6 +220,31 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void unknownOutcomesCostAnOriginOnlyNowAndThenAndNothingIsAcknowledgedMeanwhile() {
+        TransactionOptions hasty = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(200));
+        client.runAsync(hasty, tx -> write(tx, "yard", "a", "x"));
+        submitted();
+        loop.passMillis(300);
+        client.runAsync(hasty, tx -> write(tx, "yard", "b", "x"));
+        Attempt lost = submitted();
+        loop.passMillis(300);
+        gateway.send(end(200));
+
+        client.runAsync(tx -> write(tx, "yard", "c", "x"));
+        Attempt next = submitted();
+        assertThat(next.id().origin()).isEqualTo(lost.id().origin());
+        assertThat(next.heardThrough()).isLessThanOrEqualTo(lost.snapshot());
+        commit(next, 201);
+
+        loop.passMillis(10_000);
+        gateway.send(end(300));
+        client.runAsync(tx -> write(tx, "yard", "d", "x"));
+        Attempt later = submitted();
+        assertThat(later.id().origin()).isNotEqualTo(lost.id().origin());
+        assertThat(later.heardThrough()).isEqualTo(300);
+    }
+
+    @Test
     void outcomesAreAcknowledgedOnlyBelowEveryUnfinishedCallAndNeverAfterAnUnknown() {
         client.runAsync(tx -> write(tx, "yard", "lost", "x"));
         Attempt lost = submitted();

@@ -3,6 +3,7 @@ package dev.hawser.client.transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -14,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Mints ids, and says how far their outcomes have been heard. Any thread may use it.
  *
  * <p>Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
- * after an unknown outcome that number must never rise again, and the process takes a new origin.
+ * after an unknown outcome that number must never rise again, and the process takes a new origin. Gateways ration those, so
+ * it does that only now and then, and acknowledges nothing meanwhile.
  */
 public final class TransactionIds {
     /** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
     private static final long FRESH_MICROS = Micros.ofSeconds(60);
 
     private static final long FAR_AHEAD_MICROS = Micros.ofSeconds(30 * 60);
+    private static final long ORIGIN_GAP_MICROS = Micros.ofSeconds(10);
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
 
@@ -30,6 +33,8 @@ public final class TransactionIds {
     private final AtomicLong lastBirth = new AtomicLong();
     private volatile Origin origin = new Origin(0, 0);
     private volatile long loggedTime;
+
+    private long nextOriginAtMicros = Long.MIN_VALUE;
 
     /** It is null until the first welcome. */
     private volatile @Nullable Heard heard;
@@ -144,14 +149,25 @@ public final class TransactionIds {
     }
 
     /** Called on the loop, with a time at or below which no unfinished call can commit. */
-    void onHeardThrough(long time) {
-        origin.heardThrough = time;
+    void onHeardThrough(long time, Loop loop) {
+        replaceSpoiltOrigin(loop);
+        if (!origin.isSpoilt) {
+            origin.heardThrough = time;
+        }
     }
 
     /** Called on the loop. */
-    void onUnknown(TxId id, RandomGenerator random) {
+    void onUnknown(TxId id, Loop loop) {
         if (origin.number == id.origin()) {
-            takeOrigin(origin.owner, random);
+            origin.isSpoilt = true;
+            replaceSpoiltOrigin(loop);
+        }
+    }
+
+    private void replaceSpoiltOrigin(Loop loop) {
+        if (origin.isSpoilt && loop.nowMicros() >= nextOriginAtMicros) {
+            nextOriginAtMicros = loop.nowMicros() + ORIGIN_GAP_MICROS;
+            takeOrigin(origin.owner, loop.random());
         }
     }
 
@@ -177,6 +193,9 @@ public final class TransactionIds {
         final int owner;
         final long number;
         volatile long heardThrough;
+
+        /** Whether one of its outcomes is unknown. Only the loop uses it. */
+        boolean isSpoilt;
 
         Origin(int owner, long number) {
             this.owner = owner;

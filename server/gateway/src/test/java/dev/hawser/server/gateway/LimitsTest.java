@@ -194,6 +194,24 @@ class LimitsTest {
     }
 
     @Test
+    void aSessionGetsAnOriginNowAndThenThoughItsIdentitysRationIsUsedUp() {
+        ScriptedProcess glutton = scene.process(scene.yard);
+        for (int origin = 1; origin <= 4; origin++) {
+            process.say(new ToGateway.Submit(scene.attempt(new TxId(0, origin, 1), scene.yard)));
+        }
+        scene.runMillis(5_000);
+        for (int origin = 100; origin < 10_200; origin++) {
+            glutton.say(new ToGateway.Submit(scene.attempt(new TxId(0, origin, 1), scene.yard)));
+        }
+        process.take(Refused.class);
+
+        process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 5, 1), scene.yard)));
+        process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 6, 1), scene.yard)));
+
+        assertThat(process.take(Refused.class)).extracting(refused -> refused.id().origin()).containsExactly(6L);
+    }
+
+    @Test
     void anIdentityThatMayWriteNothingLeavesFewFencesHoweverOftenItConnects() {
         scene.identities.put(
                 "stranger", new Identity("stranger", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));

@@ -43,7 +43,6 @@ class LateRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/origins-run-out.md", withExceptions = AssertionError.class)
     void theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins() {
         List<SimulatedClient> services =
                 Stream.generate(() -> story.connect("share0")).limit(100).toList();

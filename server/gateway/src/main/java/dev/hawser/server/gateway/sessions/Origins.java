@@ -25,6 +25,9 @@ final class Origins {
             Problem.Code.OVERLOADED,
             "this identity may write nothing, and has asked about too many ids; try again later");
 
+    /** The library takes a new origin at most half as often, so it never depends on the ration, however many processes share that. */
+    private static final long FREE_GAP_MICROS = Micros.ofSeconds(5);
+
     private static final int REMEMBERED_PER_SESSION = 256;
 
     private final Loop loop;
@@ -86,6 +89,7 @@ final class Origins {
     final class OfSession {
         private final int owner;
         private final Set<Long> known = new LinkedHashSet<>();
+        private long freeAtMicros = loop.nowMicros() + FREE_GAP_MICROS;
 
         private OfSession(int owner) {
             this.owner = owner;
@@ -95,7 +99,9 @@ final class Origins {
             if (known.contains(id.origin())) {
                 return true;
             }
-            if (known.size() >= FREE_PER_SESSION && !newOrigins.tryTake(owner)) {
+            if (loop.nowMicros() >= freeAtMicros) {
+                freeAtMicros = loop.nowMicros() + FREE_GAP_MICROS;
+            } else if (known.size() >= FREE_PER_SESSION && !newOrigins.tryTake(owner)) {
                 return false;
             }
             known.add(id.origin());
