@@ -36,6 +36,7 @@ import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.LocalReplicas;
 import dev.hawser.server.placement.Placer;
+import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.SlowLeaders;
 import java.io.IOException;
@@ -91,6 +92,7 @@ public final class Server {
     private final @Nullable Gateway gateway;
     private final Shutdown shutdown;
     private final Heap heap;
+    private final ReplicaLimit replicaLimit;
     private final DiskWatch diskWatch = new DiskWatch();
     private final List<Timer> timers = new ArrayList<>();
 
@@ -104,6 +106,7 @@ public final class Server {
         Member self = settings.self();
         heap = new Heap(
                 settings.heapBytes(), self.gateway(), settings.replication().heapBytesPerReplica());
+        replicaLimit = new ReplicaLimit(self.id(), settings.heapBytes(), settings.replication().heapBytesPerReplica());
         loop = world.loop("control");
         Loop diskChores = diskWatch.watch(world.loop("disk-chores"));
         Loop chores = world.loop(CHORES_LOOP);
@@ -150,7 +153,7 @@ public final class Server {
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
                 ? new LocalReplicas(
-                        control, placer, host, services, world.meters(), loops(world, "store-", settings.storeLoops()))
+                        control, placer, host, services, world.meters(), replicaLimit, loops(world, "store-", settings.storeLoops()))
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
@@ -399,6 +402,7 @@ public final class Server {
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : gateway.report().thenApply(Optional::of);
         Placer.Report placement = placer.report();
+        String memoryShortage = replicaLimit.shortage();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(
                         ofGateway,
@@ -411,6 +415,7 @@ public final class Server {
                                         .orElse(null),
                                 diskFailure(),
                                 diskHangs,
+memoryShortage,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,

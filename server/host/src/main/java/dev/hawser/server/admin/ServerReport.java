@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fork why it has stopped, if it has met another history of the directory
  * @param diskFailure why it cannot write to its disk, if it cannot
  * @param diskHangs whether some work on its disk has not returned for seconds
+ * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param gateway null if it is no gateway
  */
 public record ServerReport(
@@ -23,6 +24,7 @@ public record ServerReport(
         @Nullable String fork,
         @Nullable String diskFailure,
         boolean diskHangs,
+        @Nullable String memoryShortage,
         Heap.Report heap,
         List<ReplicaReport> replicas,
         Placer.Report placement,

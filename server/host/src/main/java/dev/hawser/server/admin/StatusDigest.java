@@ -173,7 +173,9 @@ final class StatusDigest {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
             }
-            if (reply != null && reply.report().diskFailure() == null && !forked.contains(server.id())) {
+            if (reply != null && reply.report().memoryShortage() != null) {
+                problems.add(reply.report().memoryShortage());
+            } else if (reply != null && reply.report().diskFailure() == null && !forked.contains(server.id())) {
                 problems.addAll(lostReplicas(server, reply.report()));
             }
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {

@@ -34,6 +34,7 @@ public final class LocalReplicas {
     private final ReplicaHost host;
     private final GroupService.Factory services;
     private final Meters meters;
+    private final ReplicaLimit limit;
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
     private final Map<Integer, LocalReplica> running = new TreeMap<>();
@@ -63,12 +64,14 @@ public final class LocalReplicas {
             ReplicaHost host,
             GroupService.Factory services,
             Meters meters,
+            ReplicaLimit limit,
             List<Loop> storeLoops) {
         this.control = control;
         this.placer = placer;
         this.host = host;
         this.services = services;
         this.meters = meters;
+        this.limit = limit;
         this.storeLoops = storeLoops;
         unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
     }
@@ -94,14 +97,26 @@ public final class LocalReplicas {
         if (atStart == null) {
             asking.run(control.client()::refresh, fresh -> atStart = fresh.layout());
         }
+        limit.learn(directory.layout());
         directory.layout().groups().stream()
                 .filter(group -> !going.contains(group.number()))
+                .filter(group -> !lacksRoom(group))
                 .forEach(this::reconcile);
         running.values().stream()
                 .filter(LocalReplica::isLeading)
                 .forEach(replica -> replica.tell(supervisor -> supervisor.publishLoad(placer)));
         LocalReplica directoryReplica = running.get(Directory.GROUP);
         placer.proceed(directoryReplica != null && directoryReplica.isLeading());
+    }
+
+    /** A replica that is only on the disk is opened to be discarded, so that draining a store that is too small can end. */
+    private boolean lacksRoom(GroupEntry group) {
+        if (group.number() == Directory.GROUP || running.containsKey(group.number())) {
+            return false;
+        }
+        return group.holders().contains(control.self())
+                ? limit.shortage() != null
+                : unstartedOnDisk.contains(group.number()) && !limit.admits(running.size() + 1);
     }
 
     private void reconcile(GroupEntry group) {

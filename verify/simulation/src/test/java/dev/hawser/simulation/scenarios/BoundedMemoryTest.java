@@ -286,9 +286,6 @@ class BoundedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/replicas-of-many-groups-fill-the-heap.md",
-            withExceptions = AssertionError.class)
     void aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit() {
         ReplicationSettings shipped = ReplicationSettings.defaults().withSizes(8 << 10, 512);
         var story = new Scenario(with(Shape.plain(3, 3, 8), StoreSettings.DEFAULT, shipped));
@@ -300,6 +297,15 @@ class BoundedMemoryTest {
         story.passMillis(3_000);
 
         assertThat(store.liveBytes()).as("without any data").isLessThan(HEAP_BYTES);
+        var operator = new Operator(story);
+        assertThat(operator.status().problems()).anyMatch(problem -> problem.contains("a 'memory' of over 53m"));
+        assertThat(run(story, operator.client(), tx -> fill(operator.client(), tx, "share0", 0, 10)))
+                .isInstanceOf(Outcome.Committed.class);
+
+        store.setHeapBytes(64 << 20);
+        store.kill();
+        store.start();
+        operator.awaitStatus(status -> status.problems().isEmpty());
     }
 
     @Test
