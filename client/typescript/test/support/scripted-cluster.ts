@@ -169,6 +169,8 @@ export function readSent(input: Reader) {
     }
     case 7:
       return { kind: 'endTurn', id: readId(input) } as const;
+    case 8:
+      return { kind: 'resolve', request: input.varint(), id: readId(input) } as const;
     case 9:
       return { kind: 'probe', number: input.varint() } as const;
     case 10:

@@ -175,7 +175,8 @@ final class StatusDigest {
             }
             if (reply != null && reply.report().memoryShortage() != null) {
                 problems.add(reply.report().memoryShortage());
-            } else if (reply != null && reply.report().diskFailure() == null && !forked.contains(server.id())) {
+            }
+            if (reply != null && reply.report().diskFailure() == null && !forked.contains(server.id())) {
                 problems.addAll(lostReplicas(server, reply.report()));
             }
             if (reply != null && reply.report().heap().level() != Heap.Level.ROOMY) {
