@@ -46,6 +46,9 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `transactions.test.ts` | A long label is refused instead of cut. The limit on items is tried with two counts. | The old case of items is kept, and the refusal is tested. |
 | `shortcuts.test.ts`, a new token | It dials `wss:`. | A token is no longer sent in the clear. The same demand. |
 | `DeletingTest`, `ApplierTest`, `LateOrdersTest`, `ForgeryTest` | They follow new commands, a new reason, a new layout and a new file. | The same demands. |
+| `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call. The demand is unchanged. |
+| `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. |
+| `ViewsTest`, `SecondOpenTest`, `orders.test.ts`, `deleted-share.test.ts`, `DeletedShareTest` | The scripted gateway answers the `Keep` of a `create`, and a location has an id. | The same demands. The TypeScript test of calling off one's own deletion now demands a `Keep` of every creation. |
 
 ## Stricter
 

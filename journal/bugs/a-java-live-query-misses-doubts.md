@@ -9,7 +9,8 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Fix.** The rules of the TypeScript client: a doubt that begins or ends on any read outdates the result, and reads that still hold move on.
 
 **Cost.** A query that does not catch the exception has it logged at each doubt on its reads. Its listener is not called, as for any other exception.
+It has no result to be given, and null would pass for one. So the guide's sample now catches the exception, and gives a result that says so.
 
-**Test.** `WatchersTest.aLiveQueryRunsAgainWhenAnyDoubtOnItsReadsBeginsOrEnds` and `aLiveQueryKeepsNoOldCopyAlive`, which failed before the fix.
+**Test.** `WatchersTest.aLiveQueryRunsAgainWhenAnyDoubtOnItsReadsBeginsOrEnds` and `aLiveQueryKeepsNoOldCopyAlive`, which failed before the fix. `aLiveQueryThatDoesNotCatchADoubtGivesNoResultUntilThatEnds` holds the case of a query that does not catch it.
 
 **Review.** A second person compared 40 live queries on maps, ranges, queues, lists and counters with fresh runs of them, at 4,800 moments while votes were lost and a group went down. Some query showed a doubt at 151 of them. They never differed.

@@ -1,6 +1,6 @@
 # An order takes effect after it was refused, or a second time
 
-Reports: K2, P4, P5, S10. Harm: lost data. State: partly fixed.
+Reports: K2, P4, P5, S10. Harm: lost data. State: fixed.
 
 **How it showed.** A gateway was paused with a request in its socket, and another answered the repeat. When the first woke, a refused `force-rejoin` lost a confirmed commit, a `remove` that had been taken back was carried out, and a deleted share came back.
 A repeat of a message between two servers did the same to `drain`, `move` and the planner's steps.
@@ -12,23 +12,24 @@ A repeat of a message between two servers did the same to `drain`, `move` and th
 The planner's steps, and what servers say of themselves, have tickets too. The ticket of a force names each replica's present wait for a leader, and the replica checks that.
 A caller that gets no answer after confirming is told that the order may take effect. It can only if the directory's leader gets it within 5 s of the ticket, and never after a later order on its subject. So a `delete` that finds no share is now an order too.
 
-A `create` of a share that exists is an open, and no order. So for those 5 s, a deletion whose caller has timed out can still strike a share that another connection has just been given by `create`.
-To close that, every `create` would have to go through the directory's log, even of a share that the process has open, and would fail while the directory has no leader. That has not been built.
+A `create` of a share that exists is no order, but a deletion whose caller has given up must not strike what it returns. So the directory notes that a deletion has been asked for before its ticket is drawn, and both clients begin every `create` with `Keep`, which reads the latest directory.
+If there is no note, no earlier ticket is valid. If there is one, the deletion gets 2 s to be confirmed, so that frequent creations cannot keep it out, and is then called off by an order. If the deletion has begun, the `create` waits for its end and makes a new share.
 The check of how many shares a session has open is still made by the gateway alone, after the shares have been created.
 
-**Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Of operators' commands that overlap, one wins each round, and the others are sent again. Opening shares that exist costs nothing more.
+**Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Of operators' commands that overlap, one wins each round, and the others are sent again. An `open` costs nothing more.
+Every `create` takes one more round trip and a read of the directory's log, and **fails while the directory has no leader, even if the share exists**. A deletion's entry may lie in a log whose majority is down, and only a leader can say whether it counts.
+A ticket that ends before its caller's deadline would not help: an entry that was proposed in time can commit at any later time, and a caller can be interrupted. To spare the directory, the share's group would have to log the note, and a share of a lost group could not begin to be deleted. That has not been built.
 A `create` whose share is deleted before it could be opened now fails as unavailable, where it used to create the share a second time.
-The clients' protocol has `Ticket` and `Confirm`, and `Delete` has a name. The directory's log and checkpoint, and `ForceRejoin` between servers, have changed.
+The clients' protocol has `Ticket`, `Confirm` and `Keep`, and `Delete` has a name. The directory's log, checkpoint and entries of shares, and `ForceRejoin` between servers, have changed.
 
 **Test.** `LateOrdersTest`, all of whose stories failed before the fix, and `ForcingTest.aForceThatIsHeldUpForLongIsIgnored`, which did too. `OrdersTest` and `orders.test.ts` hold the rules. The simulation's echoes and stale servers now replay orders as well.
 On real servers, the first reproductions of the late `remove`, `move` and `create` no longer show. Seeds 360557, 7104440, 7105914 and 7107619 pass, but any change to the messages makes a seed another run.
+`aDeletionThatTimedOutSparesTheShareThatAnotherProcessHasCreatedSince` was the expected failure. The two stories beside it have a creator who holds the share open, and `CrowdedOrdersTest.frequentCreationsDoNotKeepADistantDeletionOut` holds the 2 s.
 The hostile clients now confirm their orders, or those would no longer reach the directory.
 
 **Review.** A second person found four faults, and mended them:
 
 - A Java caller that was interrupted, or had cancelled its future, was no longer waiting, but its order took a new ticket and undid a later one. The order now learns of that first (`LateOrdersTest.anOrderWhoseCallerStoppedWaitingDoesNotUndoALaterOne`, and its twin for `create`).
-- A deletion that had timed out struck the share that the same connection had been given by `create` since. Both clients now first make such a deletion lapse, at the cost of one order (`aDeletionThatTimedOutSparesTheShareThatItsCallerHasCreatedSince`, `orders.test.ts`). Its twin for another process is the expected failure.
+- A deletion that had timed out struck the share that the same connection had been given by `create` since. `Keep` has since replaced the first remedy (`aDeletionThatTimedOutSparesTheShareThatItsCallerHasCreatedSince`, `orders.test.ts`).
 - A second gateway could deny an order that the first carried out. Both clients now report a confirmed order as unavailable, and never as denied (the client's `OrdersTest`, `orders.test.ts`).
 - Deletions of a name that no share had made each other lapse, and 38 of 100 distant processes timed out. They no longer do (`CrowdedOrdersTest`). The other stories there held: 200 processes that create or delete one share, hundreds of creations at once, and a round trip of a second.
-
-**For users.** A `delete` that has timed out can still take effect for 5 s, even if a `create` on another connection has returned that share meanwhile, so repeat the `delete` until it answers before the name is used again.

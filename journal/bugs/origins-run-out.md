@@ -1,15 +1,14 @@
 # After a slow spell, processes are refused for minutes for their origins
 
-Reports: L7. Harm: broken promise. State: open.
+Reports: L7. Harm: broken promise. State: fixed.
 
 **How it showed.** 200 processes had unknown outcomes for 20 s. On the idle cluster 190 of them then had every call refused as `OVERLOADED`, and came back at two a second.
 
-**Cause.** The library takes a new origin after each unknown outcome, and so uses up its identity's ration by itself.
+**Cause.** The library took a new origin after each unknown outcome, and so used up its identity's ration by itself.
 
-**Fix.** Not tried yet. Take a new origin only now and then, and acknowledge nothing meanwhile.
+**Fix.** Both clients replace their origin at most every 10 s, and acknowledge nothing between an unknown outcome and the replacement. A gateway gives each session one origin every 5 s outside the ration, so the library does not depend on that however many processes share it.
+A session could already get four by connecting anew.
 
-**Cost.** None yet.
+**Cost.** After a second unknown outcome within 10 s, the process's commits for the rest of those 10 s are kept as long as unacknowledged ones are. A longer gap would have made that a way to fill the heaps.
 
-**Test.** `LateRefusalsTest.theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins` is expected to fail.
-
-**For users.** After thousands of unknown outcomes, the processes of one identity may be refused as overloaded for minutes.
+**Test.** `LateRefusalsTest.theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins`, which was the expected failure. `OutcomesTest`, `ids.test.ts` and `LimitsTest` hold the rules.

@@ -1,12 +1,14 @@
 # Logs and feed tails have no limit for the server, and one `grow` kills all stores
 
-Reports: L9 H2. Harm: crash. State: partly fixed.
+Reports: L9 H2. Harm: crash. State: fixed.
 
 **How it showed.** A server with 64 groups and next to no data died after a gigabyte of overwrites. `hawser grow --groups 256` killed three servers of 512 MB within 2 s, and again at every start.
 
 **Cause.** Each replica set aside 2.5 MB, and kept up to 32 MB of log and at least 8 MB of feed, however many there were.
 
 **Fix.** The logs of a server now share 8% of its heap, and its feed tails 6%. What an empty replica sets aside counts as data. Heartbeats carry each heap's room, and `grow` is refused if it would take a store to 40%. `init` checks its own server's `memory`, and the balancer adds groups only while all stores are roomy.
+A store whose empty replicas alone would take 70% of its heap starts none but the directory's. It is not ready, and its log and `status` say what `memory` it needs. It does not start as many as fit, as its full heap would then stop the writes of all groups.
+This counts no data. A store that is restarted with less memory than its data takes can still run out of it.
 
 **Cost.** Small heaps with many replicas checkpoint more often, and their hubs and followers can resume only after shorter absences. Heartbeats are a few bytes longer for each replica.
 
@@ -14,6 +16,4 @@ Reports: L9 H2. Harm: crash. State: partly fixed.
 
 **Review.** A second person reran both first reproductions on real servers. The server with 64 groups had at most 592 MB live of 2 GB, through the 852 MB that a busy machine wrote in the time allowed. `grow --groups 256` was refused, and no server died. The test of `init` failed with its check taken out.
 
-One road is still open. `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. A store opens every replica that it is given, whatever its own heap. It should check that at its start, and say what `memory` it needs. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` is expected to fail.
-
-**For users.** `init` checks only its own server's `memory`, so a founding store with much less, or one that is restarted with much less, can run out of memory as it opens its replicas (2.5 MB each).
+They found one more road: `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` was its expected failure, and now also demands the advice, a commit, and a recovery.
