@@ -92,7 +92,10 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':
-      return out.byte(51).varint(message.request).list(message.names, (to, name) => to.string(name));
+      return out
+        .byte(51)
+        .varint(message.request)
+        .list(message.names, (to, name) => to.string(name));
     case 'delete':
       return out
         .byte(33)
