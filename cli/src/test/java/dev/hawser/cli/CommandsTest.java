@@ -82,9 +82,13 @@ class CommandsTest {
             assertThat(run("delete", "-c", addresses, "call/7").status()).isEqualTo(1);
 
             hawser.create("call/7");
-            int id = hawser.locate("call/7").id();
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(id - 1)).status()).isEqualTo(1);
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(id)).err()).contains("--id " + id);
+            int shareId = hawser.locate("call/7").id();
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(shareId - 1))
+                            .status())
+                    .isEqualTo(1);
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(shareId))
+                            .err())
+                    .contains("--id " + shareId);
             assertThat(hawser.list("call/")).isEmpty();
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");

@@ -29,7 +29,8 @@ public final class DeleteCommand extends PrintingCommand {
     @Option(
             names = "--id",
             paramLabel = "ID",
-            description = "Delete the share only if it has this id. A deletion that got no answer says it, for the repeat.")
+            description =
+                    "Delete the share only if it has this id. A deletion that got no answer says it, for the repeat.")
     private @Nullable Integer id;
 
     @Override
@@ -43,7 +44,8 @@ public final class DeleteCommand extends PrintingCommand {
                 if (delete(hawser, name)) {
                     out().println("Deleted '" + name + "'.");
                 } else {
-                    err().println("hawser: There is no share '" + name + (id == null ? "'." : "' with the id " + id + "."));
+                    err().println("hawser: There is no share '" + name
+                            + (id == null ? "'." : "' with the id " + id + "."));
                     status = 1;
                 }
             }

@@ -106,7 +106,8 @@ public final class Server {
         Member self = settings.self();
         heap = new Heap(
                 settings.heapBytes(), self.gateway(), settings.replication().heapBytesPerReplica());
-        replicaLimit = new ReplicaLimit(self.id(), settings.heapBytes(), settings.replication().heapBytesPerReplica());
+        replicaLimit = new ReplicaLimit(
+                self.id(), settings.heapBytes(), settings.replication().heapBytesPerReplica());
         loop = world.loop("control");
         Loop diskChores = diskWatch.watch(world.loop("disk-chores"));
         Loop chores = world.loop(CHORES_LOOP);
@@ -153,7 +154,13 @@ public final class Server {
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
                 ? new LocalReplicas(
-                        control, placer, host, services, world.meters(), replicaLimit, loops(world, "store-", settings.storeLoops()))
+                        control,
+                        placer,
+                        host,
+                        services,
+                        world.meters(),
+                        replicaLimit,
+                        loops(world, "store-", settings.storeLoops()))
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
@@ -415,7 +422,7 @@ public final class Server {
                                         .orElse(null),
                                 diskFailure(),
                                 diskHangs,
-memoryShortage,
+                                memoryShortage,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,

@@ -49,7 +49,8 @@ public record ShareEntry(
     }
 
     ShareEntry beingDeleted() {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, true, deletionAskedAt);
+        return new ShareEntry(
+                id, name, generation, group, firstGroup, moves, movingTo, callingOff, true, deletionAskedAt);
     }
 
     ShareEntry withDeletionAskedAt(long time) {
@@ -66,7 +67,7 @@ public record ShareEntry(
                 .writeVarint(movingTo)
                 .writeBoolean(callingOff)
                 .writeBoolean(deleting)
-.writeVarint(deletionAskedAt);
+                .writeVarint(deletionAskedAt);
     }
 
     static ShareEntry read(ByteReader in) {
@@ -80,7 +81,7 @@ public record ShareEntry(
                 in.readInt(),
                 in.readBoolean(),
                 in.readBoolean(),
-in.readVarint());
+                in.readVarint());
         ByteReader.require(share.name.length() <= Shares.MAX_NAME_BYTES, "a share's name is too long");
         return share;
     }

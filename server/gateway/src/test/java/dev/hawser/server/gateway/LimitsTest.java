@@ -208,7 +208,9 @@ class LimitsTest {
         process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 5, 1), scene.yard)));
         process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 6, 1), scene.yard)));
 
-        assertThat(process.take(Refused.class)).extracting(refused -> refused.id().origin()).containsExactly(6L);
+        assertThat(process.take(Refused.class))
+                .extracting(refused -> refused.id().origin())
+                .containsExactly(6L);
     }
 
     @Test

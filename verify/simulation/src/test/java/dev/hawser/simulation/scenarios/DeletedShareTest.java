@@ -338,7 +338,10 @@ class DeletedShareTest {
 
         assertThat(story.await(operator.hawser().locateAsync(CALL)))
                 .isEqualTo(new ShareLocation(
-Objects.requireNonNull(story.cluster.server(1).catalog().share(CALL)).id(),                        story.stage.groupOf(CALL), story.leaderOf(CALL).id()));
+                        Objects.requireNonNull(story.cluster.server(1).catalog().share(CALL))
+                                .id(),
+                        story.stage.groupOf(CALL),
+                        story.leaderOf(CALL).id()));
         assertThat(failureOf(operator.hawser().locateAsync("none"))).isInstanceOf(NoSuchShareException.class);
     }
 
