@@ -6,8 +6,8 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** It came with the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). A deposed leader lacked the share's arrival, looked for a copy, and found none. A share without a copy cannot move, so it told the directory that the next move had ended with the share in its own group.
 
-**Fix.** A leader calls a share lost only once it has applied a later batch, which a deposed one cannot.
+**Fix.** A leader calls a share lost only once it has applied a later batch, which a deposed one cannot. And it no longer ends the move on its own word. It logs `KeepLostShare`, after which no copy that turns up can leave by that move, and only then tells the directory.
 
-**Cost.** One more round of the log before a share is called lost.
+**Cost.** One more round of the log before a share is called lost, and one more command of the log.
 
-**Test.** `SeedsTest.aDeposedLeaderThatFindsNoCopyOfAShareEndsNoMove`, which failed before the fix. It is that seed, so it still needs a story of its own, which a change to a message cannot turn into another.
+**Test.** `DeposedHolderTest`, which fails without the fix. It takes the place of the seed in `SeedsTest`.

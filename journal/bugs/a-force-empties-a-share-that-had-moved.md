@@ -1,6 +1,6 @@
 # A force empties a share that had just moved, and deletes the copy that survived
 
-Reports: V1. Harm: lost data. State: partly fixed.
+Reports: V1. Harm: lost data. State: fixed.
 
 **How it showed.** A share with 100 objects moved, the ends of all logs were damaged, and the groups were forced. The share was then empty, though all three disks had held it.
 
@@ -8,7 +8,9 @@ Reports: V1. Harm: lost data. State: partly fixed.
 
 **Fix.** `Salvage`. A group frees a copy only once the holder itself has said that it serves the share. A group that serves a share by an older move seals its copy. A holder that lacks the share asks all groups, and pulls the sealed copy of the latest move. If there is none, it goes on from its own last whole pass. Without that the share stays unavailable, and `status` names it, until it is deleted.
 
-**Cost.** Two new messages between groups, and two commands of the log in place of `PlaceShare`. A source keeps its copy for one more round, or while the target is down. After a force, such a share may be unavailable until all groups have answered.
+A leader learns of a force from its log. A force skips many terms, and each leader logs its term once it knows that the group serves nothing that may have left. One that is a thousand terms beyond the last such entry serves nobody until it has read the directory afresh, and has sealed every share that is leaving. Until then it calls no such move off.
+
+**Cost.** Two new messages between groups, four commands of the log in place of `PlaceShare`, and a term in each checkpoint. A source keeps its copy for one more round, or while the target is down. After a force, such a share may be unavailable until all groups have answered. A group that has had a thousand elections without any leader logging a batch behaves as if it had been forced.
 
 **Test.** `LostMoveTest`. Three of its five stories failed before the fix, and the other two guard what was right. `DeletingTest` now sends the two new commands where it sent the old one. Both first reproductions now pass.
 
@@ -24,6 +26,4 @@ Reports: V1. Harm: lost data. State: partly fixed.
 
 That changes the messages of moves, the log, checkpoints and the servers' reports. A forced group serves nobody until the directory has answered, a share that is leaving it is unavailable until it has arrived, and a restarted replica takes no step in a move until it has read the directory.
 
-**Still open.** Only a running replica remembers that it was forced. If the group's leader has restarted before it could seal, or never got the order, the third case remains. `LostMoveTest.norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory` is expected to fail. No fix has been tried. Next, let the directory note the force in the entries of the shares that are moving, before any replica is told.
-
-**For users.** If a group is forced while a share is leaving it and the target is down, and its leader restarts just then or misses the order, commits to that share can be lost when the target returns; so start the target first.
+At first only a running replica remembered that it was forced, so the third case remained for a leader that had restarted or missed the order. `norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory` failed until the log took that over.

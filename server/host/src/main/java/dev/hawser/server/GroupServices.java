@@ -84,8 +84,13 @@ record GroupServices(
         }
 
         @Override
-        public void onForced() {
-            store.onForced();
+        public boolean awaitsDirectory() {
+            return store.awaitsDirectory();
+        }
+
+        @Override
+        public void learnAfresh(Shares shares, int term) {
+            store.learnAfresh(shares, term);
         }
 
         @Override

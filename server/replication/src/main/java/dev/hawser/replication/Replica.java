@@ -8,6 +8,9 @@ public interface Replica {
     /** The largest command that {@link #propose} takes. */
     int MAX_COMMAND_BYTES = 48 << 20;
 
+    /** A forced group goes on at least so many terms beyond the end of its log. One that is never forced takes long to get so far. */
+    int TELLING_TERMS = 1_000;
+
     /**
      * Appends a command, between {@link StateMachine#onLead} and {@link StateMachine#onFollow}. Either the command is
      * applied or {@code onFollow} is called, and neither within this call. The caller bounds what it has in flight.

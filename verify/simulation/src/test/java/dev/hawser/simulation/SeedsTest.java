@@ -68,12 +68,4 @@ class SeedsTest {
         assertThat(status).isZero();
         assertThat(out.toString()).contains("all faults are healed", "Validate[", "seed 7 passed");
     }
-
-    /** This seed has a deposed leader look for a share's copy. Any change to a message may deal it another story. */
-    @Test
-    void aDeposedLeaderThatFindsNoCopyOfAShareEndsNoMove() {
-        Verdict verdict = Simulation.run(1_028_000_430);
-
-        assertThat(verdict.passed()).as("%s", verdict).isTrue();
-    }
 }

@@ -11,11 +11,6 @@ public interface Roster {
     /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
     int groupCount();
 
-    /** Returns the group in which the share was created, which never changes, or 0 if the share is not known here. */
-    default int firstGroupOf(int share) {
-        return 0;
-    }
-
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);
 }

@@ -21,8 +21,16 @@ public interface GroupService {
     @Nullable
     GroupReport report();
 
-    /** Takes the directory's shares, by a version that is no older than the replica's start or its last force. */
+    /** Takes the directory's shares, by a version that is no older than the replica's start. */
     default void learn(Shares shares) {}
+
+    /** Tells whether a store leads, and serves nobody until the directory has been read in its term. */
+    default boolean awaitsDirectory() {
+        return false;
+    }
+
+    /** Takes the directory's shares, by a version that was asked for in that term. */
+    default void learnAfresh(Shares shares, int term) {}
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {

@@ -52,11 +52,7 @@ final class ReplicaSupervisor {
     private long cpuMicrosAtPublishing;
     private long outageId;
     private int handOvers;
-    private int forces;
-
-    /** How often the replica had been forced when the directory was last read afresh, or -1. */
-    private int forcesAtReading = -1;
-
+    private boolean hasReadAfresh;
     private boolean stopping;
     private boolean closed;
 
@@ -113,7 +109,6 @@ final class ReplicaSupervisor {
         }
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
-        forces++;
         service.onForced();
         replica.forceRejoin();
     }
@@ -190,6 +185,11 @@ final class ReplicaSupervisor {
             }
             return;
         }
+        if (service.awaitsDirectory()) {
+            reading.run(
+                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
+                    fresh -> service.learnAfresh(fresh.shares(), status.term()));
+        }
         service.pursueMoves().forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);
         if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
@@ -206,17 +206,16 @@ final class ReplicaSupervisor {
     /** The server's own copy of the directory may be as old as the replica's files, so the first word is a fresh one. */
     void passOnFloor() {
         Directory directory = control.copy().latest();
-        int forcesSoFar = forces;
-        if (group != Directory.GROUP && forcesAtReading != forces) {
+        if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
-                forcesAtReading = forcesSoFar;
+                hasReadAfresh = true;
                 passOnFloor();
             });
         } else if (directory != null && !closed) {
             service.learn(directory.shares());
         }
         // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
-        boolean hasReadDirectory = group == Directory.GROUP || forcesAtReading >= 0;
+        boolean hasReadDirectory = group == Directory.GROUP || hasReadAfresh;
         if (hasReadDirectory && directory != null && !closed && mayElect.getAsBoolean()) {
             GroupEntry entry = directory.layout().group(group);
             replica.learn(entry.floor(), entry.wanted(), entry.holders());

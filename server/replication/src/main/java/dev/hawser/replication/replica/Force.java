@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.Replica;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -23,9 +24,6 @@ final class Force {
      */
     private static final int SKIPPED_TERMS = 20_000;
 
-    /** A group that is never forced takes far fewer terms to pass a replica by. */
-    private static final int TELLING_TERMS = 1_000;
-
     private final Context context;
     private List<Integer> wanted = List.of();
     private List<Integer> holders = List.of();
@@ -44,7 +42,7 @@ final class Force {
 
     /** Tells whether the group may have been forced between these two entries. */
     static boolean liesBetween(Position earlier, Position later) {
-        return later.term() - earlier.term() >= TELLING_TERMS;
+        return later.term() - earlier.term() >= Replica.TELLING_TERMS;
     }
 
     void learn(List<Integer> wanted, List<Integer> holders) {

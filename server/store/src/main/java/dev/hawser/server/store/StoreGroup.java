@@ -49,9 +49,6 @@ public final class StoreGroup {
     private @Nullable Timer tidying;
     private @Nullable Shares shares;
 
-    /** It is null from a force until the directory has been read afresh. A leader serves nobody meanwhile. */
-    private @Nullable List<ShareEntry> movingWhenForced = List.of();
-
     private long commits;
     private long denials;
     private long droppedBytesOfEarlierStates;
@@ -94,7 +91,7 @@ public final class StoreGroup {
         replica = started;
         context.heap().noteReplica(context.group(), state.heapUse());
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
-            if (leader != null && movingWhenForced != null) {
+            if (leader != null) {
                 leader.handle(server, message);
             }
         });
@@ -108,25 +105,27 @@ public final class StoreGroup {
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 
-    /** Hears that an operator has forced the replica to vote, so that the group may lack the end of its log. */
-    public void onForced() {
-        movingWhenForced = null;
-    }
-
-    /** Takes the directory's shares, by a version that is no older than this replica's start or its last force. */
+    /** Takes the directory's shares, by a version that is no older than this replica's start. */
     public void learn(Shares latest) {
         shares = latest;
-        if (movingWhenForced == null) {
-            movingWhenForced = List.copyOf(latest.moving());
-            pursueMoves();
+    }
+
+    /** Tells whether it leads a group that has been forced, and serves nobody until the directory has been read in its term. */
+    public boolean awaitsDirectory() {
+        return leader != null && leader.awaitsDirectory();
+    }
+
+    /** Takes the directory's shares, by a version that was asked for in that term. */
+    public void learnAfresh(Shares fresh, int term) {
+        shares = fresh;
+        if (leader != null) {
+            leader.onFreshShares(fresh, term);
         }
     }
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves() {
-        return leader == null || shares == null || movingWhenForced == null
-                ? List.of()
-                : leader.pursueMoves(shares, movingWhenForced);
+        return leader == null || shares == null ? List.of() : leader.pursueMoves(shares);
     }
 
     public GroupReport report() {

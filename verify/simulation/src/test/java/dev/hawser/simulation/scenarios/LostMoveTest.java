@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups go on without the ends of their logs, while the directory knows of the moves that those held. */
 class LostMoveTest {
@@ -177,9 +176,6 @@ class LostMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-force-empties-a-share-that-had-moved.md",
-            withExceptions = AssertionError.class)
     void norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory() {
         SimulatedServer source = stores.get(1);
         saveDisksOf(2);
@@ -261,9 +257,6 @@ class LostMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-target-serves-a-share-before-it-arrives.md",
-            withExceptions = AssertionError.class)
     void norDoesOneWhoseCopyOfTheDirectoryLacksTheShare() {
         Runnable mend = story.cluster
                 .meshes()

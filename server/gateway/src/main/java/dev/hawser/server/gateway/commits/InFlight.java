@@ -112,9 +112,9 @@ final class InFlight {
         List<Request> rechecks = new ArrayList<>();
         for (Request request : requests) {
             boolean known = request.group == denier ? reason != Denial.Reason.TOO_MUCH_WORK : othersAgree;
-            Attempt reads = reason.restsOnReads() && !known ? request.reads() : null;
+            ToGroup.Recheck reads = reason.restsOnReads() && !known ? request.recheck(lane, denier) : null;
             if (reads != null) {
-                var recheck = Encoded.of(new ToGroup.Recheck(lane, denier, reads), RECHECK_BYTES);
+                var recheck = Encoded.of(reads, RECHECK_BYTES);
                 rechecks.add(new Request(request.group, request.load, request.bookmarks, recheck));
             }
         }
@@ -148,8 +148,8 @@ final class InFlight {
             this.message = message;
         }
 
-        /** Returns the attempt with nothing but its reads in this group, or null if it has none. */
-        private @Nullable Attempt reads() {
+        /** Returns the question about the attempt's reads in this group, or null if it has none. */
+        private ToGroup.@Nullable Recheck recheck(int lane, int denier) {
             ToGroup asked = ToGroup.read(message.bytes().reader());
             Attempt whole =
                     asked instanceof ToGroup.Check check ? check.attempt() : ((ToGroup.Validate) asked).attempt();
@@ -157,9 +157,10 @@ final class InFlight {
                     .filter(part -> !part.reads().isEmpty())
                     .map(part -> new Part(part.share(), part.reads(), List.of(), List.of()))
                     .toList();
-            return parts.isEmpty()
-                    ? null
-                    : new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts);
+            List<Integer> movedIn =
+                    asked instanceof ToGroup.Check check ? check.movedIn() : ((ToGroup.Validate) asked).movedIn();
+            var reads = new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts);
+            return parts.isEmpty() ? null : new ToGroup.Recheck(lane, denier, reads, movedIn);
         }
 
         /** Sends it to a leader that has not had it. */

@@ -32,6 +32,7 @@ final class Split {
 
     private final Attempt whole;
     private final int[] groupOfPart;
+    private final int[] firstGroupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
     private final List<OpenShare> misplaced = new ArrayList<>(0);
     private boolean usesShareOnlyReadable;
@@ -41,13 +42,15 @@ final class Split {
     Split(Caller caller, ToGateway.Submit submit) {
         whole = submit.attempt();
         groupOfPart = new int[whole.parts().size()];
+        firstGroupOfPart = new int[groupOfPart.length];
         for (int i = 0; i < groupOfPart.length; i++) {
             OpenShare share =
                     Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
             usesShareOnlyReadable |= !share.writable();
             readsDoubtfulCopy |= !whole.parts().get(i).reads().isEmpty() && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
-            groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
+            firstGroupOfPart[i] = share.entry().firstGroup();
+groupOfPart[i] = named == 0 ? firstGroupOfPart[i] : named;
             if (groupOfPart[i] != share.group()) {
                 misplaced.add(share);
             }
@@ -119,11 +122,23 @@ final class Split {
             long snapshot = parts.stream().allMatch(Part::isEmpty) && groups.size() > 1 ? 0 : whole.snapshot();
             var own = new Attempt(whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts);
             Message message = readOnly
-                    ? new ToGroup.Check(lane, own)
-                    : new ToGroup.Validate(lane, groups, own, group == lastVoter);
+                    ? new ToGroup.Check(lane, own, movedInto(group))
+                    : new ToGroup.Validate(lane, groups, own, group == lastVoter, movedInto(group));
             messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
         }
         return messages;
+    }
+
+    /** Returns the shares that the attempt uses in the group, and that were created in another. */
+    private List<Integer> movedInto(int group) {
+        List<Integer> shares = new ArrayList<>(0);
+        for (int i = 0; i < groupOfPart.length; i++) {
+            Part part = whole.parts().get(i);
+            if (groupOfPart[i] == group && firstGroupOfPart[i] != group && !part.isEmpty()) {
+                shares.add(part.share());
+            }
+        }
+        return shares;
     }
 
     /** Returns the group's parts, and a mention of each share that is written elsewhere, for its doubts to name. */

@@ -127,24 +127,26 @@ final class AttemptScheduler {
         }
     }
 
-    void onCheck(Mailbox lane, Attempt attempt) {
+    void onCheck(Mailbox lane, ToGroup.Check message) {
+Attempt attempt = message.attempt();
         int turnRequest = turns.requestOf(attempt.id());
         var id = AttemptId.of(attempt);
-        check(new Check(lane, id, 0), attempt, vote -> {
+        check(new Check(lane, id, 0), attempt, message.movedIn(), vote -> {
             context.courier().send(lane, new ToLane.Voted(id, context.group(), vote));
             turns.leave(attempt.id(), turnRequest);
         });
     }
 
-    void onRecheck(Mailbox lane, int denier, Attempt reads) {
-        var id = AttemptId.of(reads);
+    void onRecheck(Mailbox lane, ToGroup.Recheck message) {
+int denier = message.denier();
+        var id = AttemptId.of(message.attempt());
         check(
                 new Check(lane, id, denier),
-                reads,
+message.attempt(), message.movedIn(),
                 vote -> context.courier().send(lane, new ToLane.Rechecked(id, denier, context.group(), vote)));
     }
 
-    private void check(Check check, Attempt attempt, Consumer<Vote> answer) {
+    private void check(Check check, Attempt attempt, List<Integer> movedIn, Consumer<Vote> answer) {
         if (unchecked.containsKey(check) || !tryHold(attempt)) {
             return;
         }
@@ -154,7 +156,7 @@ final class AttemptScheduler {
             unchecked.remove(check);
             release(attempt);
             answer.accept(
-                    salvage.turnsAway(attempt)
+                    salvage.turnsAway(attempt, movedIn)
                             ? Voter.onReadOnlyOfAbsentShare()
                             : voter.onReadOnly(attempt, indexAtArrival));
         });
@@ -223,7 +225,7 @@ final class AttemptScheduler {
             return;
         }
         Obstacle absence =
-                salvage.turnsAway(request.attempt) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
+                salvage.turnsAway(request.attempt, request.movedIn) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
         if (hopeless != null) {
             batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));
@@ -310,6 +312,7 @@ final class AttemptScheduler {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
+final List<Integer> movedIn;
 
         /** The request for a turn that it came under. A later one is its rerun's, after another group has denied it. */
         final int turnRequest;
@@ -326,6 +329,7 @@ final class AttemptScheduler {
             this.lane = lane;
             this.groups = message.groups();
             this.attempt = message.attempt();
+this.movedIn = message.movedIn();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }

@@ -31,12 +31,11 @@ final class MoveOrders {
     /**
      * Takes the next steps. It must be called at every tick.
      *
-     * @param movingWhenForced see {@link Salvage#pursue}
      * @return the shares whose moves have ended with them in this group, which the directory should be told
      */
-    List<ShareEntry> pursue(Shares shares, List<ShareEntry> movingWhenForced) {
+    List<ShareEntry> pursue(Shares shares) {
         List<ShareEntry> missed = missedIn(shares);
-        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed, movingWhenForced));
+        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed));
         for (ShareEntry share : shares.moving()) {
             if (share.movingTo() == group && !missed.contains(share)) {
                 wanted.add(new Arrivals.Wanted(share.id(), share.moves() + 1, share.group(), 0));
@@ -47,11 +46,14 @@ final class MoveOrders {
         for (ShareEntry share : shares.moving()) {
             int move = share.moves() + 1;
             Moves.Place place = moves.placeOf(share.id());
-            // A share without a whole copy cannot move, and could not be deleted while it waited to.
-            if ((place.move() == move && place.stage() == Moves.Stage.HERE)
-                    || salvage.lostShares().contains(share.id())) {
+            boolean isSource = share.group() == group;
+            // Only the log ends a move. What a leader has found out may be out of date, as it may have been deposed.
+            if (place.move() == move && (place.stage() == Moves.Stage.HERE || (isSource && place.stage() == Moves.Stage.ARRIVING))) {
                 ended.add(share);
-            } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
+            } else if (isSource && salvage.lostShares().contains(share.id())) {
+                // A share without a whole copy cannot move, and could not be deleted while it waited to.
+                batcher.log(new Command.KeepLostShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
+            } else if (share.callingOff() && isSource && moves.mayLeave(share.id(), move) && !salvage.isAboutToBeSetAside(share.id())) {
                 batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
             }
         }

@@ -1,5 +1,8 @@
 package dev.hawser.server.store.leader;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
@@ -30,6 +33,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A forced group may also have lost the seal of a move of whose end the directory has yet to hear. The target then serves the share
  * already, so the group seals its copy at once, and the move must finish.
+ *
+ * <p><b>The log says whether there has been a force,</b> as a leader may have restarted since, or have missed the order. A force skips
+ * many terms. A leader that is so far beyond the last {@code MovesChecked} serves nobody until it has read the directory afresh, and logs
+ * that command only when the shares have been set aside. If it fails before that, its successor does the same.
  */
 final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -37,6 +44,7 @@ final class Salvage {
     private final GroupContext context;
     private final Moves moves;
     private final Batcher batcher;
+    private final int term;
 
     /** For each share that is being looked for, what the groups have answered. */
     private final Map<Integer, Map<Integer, ToGroup.Holding>> answersByShare = new HashMap<>();
@@ -44,24 +52,45 @@ final class Salvage {
     /** The moves that must have taken shares from this group, or will, though its log may still have it serve them. */
     private final Map<Integer, Integer> leavingBy = new HashMap<>();
 
-    private final Set<Integer> lost = new TreeSet<>();
+    /** The shares of which no copy was found, each with the move by which it should be here. */
+    private final Map<Integer, Integer> lost = new TreeMap<>();
 
-    Salvage(GroupContext context, Moves moves, Batcher batcher) {
+    /** The shares that may have been sealed before a force. It is null until the directory has said which those are. */
+    private @Nullable List<ShareEntry> movingWhenForced;
+
+    private boolean checked;
+
+    Salvage(GroupContext context, Moves moves, Batcher batcher, int term) {
         this.context = context;
         this.moves = moves;
         this.batcher = batcher;
+        this.term = term;
+        movingWhenForced = moves.mayHaveLostASeal(term) ? null : List.of();
+    }
+
+    /** Tells whether nobody may be served until the directory has been read in this term. */
+    boolean awaitsDirectory() {
+        return movingWhenForced == null;
+    }
+
+    /** Takes the shares of a version of the directory that was asked for in this term. */
+    void onFreshShares(Shares shares) {
+        if (movingWhenForced == null) {
+            movingWhenForced = shares.moving();
+        }
     }
 
     /**
      * Takes the next steps, at every tick, and returns the copies to pull.
      *
      * @param missed the shares whose last moves the log lacks
-     * @param movingWhenForced the shares that were moving when this replica was last forced
      */
-    List<Arrivals.Wanted> pursue(List<ShareEntry> missed, List<ShareEntry> movingWhenForced) {
+    List<Arrivals.Wanted> pursue(List<ShareEntry> missed) {
         leavingBy.clear();
         answersByShare.keySet().retainAll(missed.stream().map(ShareEntry::id).collect(Collectors.toSet()));
-        lost.retainAll(answersByShare.keySet());
+        lost.entrySet()
+                .removeIf(entry ->
+                        missed.stream().noneMatch(share -> share.id() == entry.getKey() && share.moves() == entry.getValue()));
         List<Arrivals.Wanted> wanted = new ArrayList<>();
         for (ShareEntry share : missed) {
             if (moves.lacks(share.id(), share.moves(), false)) {
@@ -70,37 +99,38 @@ final class Salvage {
                 lookFor(share, wanted);
             }
         }
-        for (ShareEntry share : movingWhenForced) {
+        for (ShareEntry share : Objects.requireNonNull(movingWhenForced)) {
             if (share.group() == context.group()
                     && !leavingBy.containsKey(share.id())
                     && moves.mayLeave(share.id(), share.moves() + 1)) {
                 setAside(share, share.moves() + 1, share.movingTo());
             }
         }
+        if (!checked && leavingBy.isEmpty()) {
+            checked = true;
+            batcher.log(new Command.MovesChecked(term), Haste.LINGER, Batcher.Callback.NONE);
+        }
         return wanted;
     }
 
-    /** Tells whether the attempt touches a share that is about to be set aside or to arrive, where whatever it did could be lost. */
-    boolean turnsAway(Attempt attempt) {
-        return Moves.touches(attempt, share -> isAboutToBeSetAside(share) || hasYetToArrive(share));
+    /**
+     * Tells whether the attempt touches a share that is about to be set aside or to arrive, where whatever it did could be lost. A forced
+     * source seals without waiting for the target's first piece, so gateways may come here before the log has a note of the share.
+     *
+     * @param movedIn those of its shares that were created in other groups
+     */
+    boolean turnsAway(Attempt attempt, List<Integer> movedIn) {
+        return moves.hasNoNoteOfAny(movedIn) || (!leavingBy.isEmpty() && Moves.touches(attempt, this::isAboutToBeSetAside));
     }
 
-    private boolean isAboutToBeSetAside(int share) {
-        return !leavingBy.isEmpty() && moves.lacks(share, leavingBy.getOrDefault(share, 0), false);
-    }
-
-    /** A forced source seals without waiting for the target's first piece, so gateways may come here before the log has a note of the share. */
-    private boolean hasYetToArrive(int share) {
-        if (!moves.hasNoTraceOf(share)) {
-            return false;
-        }
-        int firstGroup = context.roster().firstGroupOf(share);
-        return firstGroup != 0 && firstGroup != context.group();
+    /** Tells whether the share's target may serve it already, so that it is too late to call the move off. */
+    boolean isAboutToBeSetAside(int share) {
+        return moves.lacks(share, leavingBy.getOrDefault(share, 0), false);
     }
 
     /** Returns the shares of which no group has a whole copy. */
     Set<Integer> lostShares() {
-        return Collections.unmodifiableSet(lost);
+        return Collections.unmodifiableSet(lost.keySet());
     }
 
     private void setAside(ShareEntry share, int move, int holder) {
@@ -152,9 +182,8 @@ final class Salvage {
         }
         if (sealedBy > 0 || moves.placeOf(share.id()).whole() || (leftEmpty && !keepsWrites)) {
             batcher.log(new Command.ReviveShare(share.id(), share.moves()), Haste.NEXT, Batcher.Callback.NONE);
-        } else if (!lost.contains(share.id()) && !batcher.isFull()) {
-            // A deposed leader lacks moves that its group has, and would end the share's next move. It can apply no
-            // batch.
+        } else if (!lost.containsKey(share.id()) && !batcher.isFull()) {
+            // A deposed leader lacks moves that its group has, and can apply no batch.
             batcher.log(null, Haste.NEXT, unused -> giveUp(share));
         }
     }
@@ -162,7 +191,7 @@ final class Salvage {
     private void giveUp(ShareEntry share) {
         if (answersByShare.containsKey(share.id())
                 && moves.lacks(share.id(), share.moves(), true)
-                && lost.add(share.id())) {
+                && lost.put(share.id(), share.moves()) == null) {
             LOG.error("No whole copy of '{}' has survived, so it stays unavailable until it is deleted", share.name());
         }
     }

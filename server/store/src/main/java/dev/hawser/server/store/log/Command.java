@@ -168,6 +168,22 @@ public sealed interface Command {
         }
     }
 
+    /** Notes that the group serves no share which a force before this term may have brought back to it. */
+    record MovesChecked(int term) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(18).writeVarint(term);
+        }
+    }
+
+    /** Calls off a move from this group, if it has lost the share's arrival and has found no copy yet. */
+    record KeepLostShare(int share, int move) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(19).writeVarint(share).writeVarint(move);
+        }
+    }
+
     /** Serves what this group has left of a share whose arrival it has lost, as no other group has a better copy. */
     record ReviveShare(int share, int move) implements Command {
         @Override
@@ -217,6 +233,8 @@ public sealed interface Command {
             case 15 -> new FreeShare(in.readInt(), in.readInt());
             case 16 -> new SetShareAside(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
             case 17 -> new ReviveShare(in.readInt(), in.readInt());
+            case 18 -> new MovesChecked(in.readInt());
+            case 19 -> new KeepLostShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
             case 40 -> new BeginEra(in.readLong());
             default -> throw new MalformedException("unknown kind of command " + kind);

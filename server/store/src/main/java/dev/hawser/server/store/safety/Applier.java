@@ -156,6 +156,10 @@ public final class Applier {
             }
         } else if (command instanceof Command.ReviveShare revive) {
             state.moves.revive(revive.share(), revive.move());
+        } else if (command instanceof Command.KeepLostShare keep) {
+            state.moves.keepLost(keep.share(), keep.move());
+        } else if (command instanceof Command.MovesChecked checked) {
+            state.moves.checkedTerm = checked.term();
         }
         return null;
     }

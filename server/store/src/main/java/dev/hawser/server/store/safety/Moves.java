@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.replication.Replica;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -97,6 +98,9 @@ public final class Moves {
     /** The objects of the shares that are not served: those that are arriving, and sealed ones that their targets may still need. */
     final IntMap<ShareObjects> inTransit = new IntMap<>();
 
+    /** The latest term whose leader knew that no force had brought a share back to the group. */
+    int checkedTerm;
+
     private final GroupState state;
 
     Moves(GroupState state) {
@@ -108,9 +112,19 @@ public final class Moves {
         return place == null ? NEVER_MOVED : place;
     }
 
-    /** Tells whether the group has neither objects nor a note of the share, and so takes it for an empty one that was created here. */
-    public boolean hasNoTraceOf(int share) {
-        return state.shares.get(share) == null && places.get(share) == null && !state.deleted.contains(share);
+    /** Tells whether the leader of the term must reckon with a force that has taken a seal from the log. A force skips many terms. */
+    public boolean mayHaveLostASeal(int term) {
+        return term - checkedTerm >= Replica.TELLING_TERMS;
+    }
+
+    /** Tells whether the group has no note of one of the shares, and so would take it for an empty one that was created here. */
+    public boolean hasNoNoteOfAny(List<Integer> shares) {
+        for (int share : shares) {
+            if (places.get(share) == null && !state.deleted.contains(share)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the shares of which the group keeps objects that it does not serve. */
@@ -239,6 +253,13 @@ public final class Moves {
     void keep(int share, int move) {
         if (mayLeave(share, move)) {
             places.put(share, new Place(Stage.HERE, move, 0, 0, 0));
+        }
+    }
+
+    /** The share then waits to arrive by this move, so a copy that turns up later cannot leave by it. */
+    void keepLost(int share, int move) {
+        if (lacks(share, move - 1, true) && !lacks(share, move - 1, false) && sealedBy(share) < move - 1) {
+            places.put(share, new Place(Stage.ARRIVING, move, 0, 0, 0));
         }
     }
 
