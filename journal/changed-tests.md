@@ -61,3 +61,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation's `Model` | An abort for a guard must rest on fresh reads. |
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
 | `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. |
+| The harsh seeds | A quarter of them end with one more act, `ForcedMoves`. What they play before it is unchanged. |

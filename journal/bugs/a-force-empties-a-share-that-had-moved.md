@@ -27,3 +27,5 @@ A leader learns of a force from its log. A force skips many terms, and each lead
 That changes the messages of moves, the log, checkpoints and the servers' reports. A forced group serves nobody until the directory has answered, a share that is leaving it is unavailable until it has arrived, and a restarted replica takes no step in a move until it has read the directory.
 
 At first only a running replica remembered that it was forced, so the third case remained for a leader that had restarted or missed the order. `norDoesOneThatRestartsBetweenItsForceAndItsReadingOfTheDirectory` failed until the log took that over.
+
+The harsh seeds had never forced a group. A quarter of them now end with the act `ForcedMoves`, which found a sixth way. A source that had also lost the calling off of the move before took its copy back for that move, and served it for a tick. `norDoesOneThatHasAlsoLostTheCallingOffOfTheMoveBefore` failed before that was mended.

@@ -1,7 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -14,6 +12,8 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -52,14 +52,17 @@ class DeposedHolderTest {
         });
         story.passMillis(6_000);
         assertThat(answers).as("the answers to the sleeper").isNotEmpty();
-        assertThat(entry().isMoving()).as("the move that neither group's log has ended is under way").isTrue();
+        assertThat(entry().isMoving())
+                .as("the move that neither group's log has ended is under way")
+                .isTrue();
 
         mendLogs.run();
         mendPieces.run();
         story.passMillis(5_000);
         assertThat(entry().group()).isEqualTo(1);
         add(10);
-        assertThat(writer.share(SHARE).counter("boxes").get(writer.hawser().snapshot())).isEqualTo(110);
+        assertThat(writer.share(SHARE).counter("boxes").get(writer.hawser().snapshot()))
+                .isEqualTo(110);
     }
 
     private ShareEntry entry() {

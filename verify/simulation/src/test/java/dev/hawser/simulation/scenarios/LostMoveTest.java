@@ -197,6 +197,35 @@ class LostMoveTest {
         assertNothingIsLostWhenTheTargetReturns();
     }
 
+    @Test
+    void norDoesOneThatHasAlsoLostTheCallingOffOfTheMoveBefore() {
+        var late = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        for (int i = 0; i < 100; i++) {
+            var unused = writer.hawser()
+                    .runAsync(tx -> writer.share(SHARE).counter("boxes").add(tx, 10));
+            story.passMillis(1);
+        }
+        List<Runnable> attempts = List.copyOf(late);
+        saveDisksOf(2);
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        order(3);
+        order(2);
+        mend.run();
+        loseTargetAsTheShareArrives();
+        var confirmations = Wiretap.keep(
+                story.cluster,
+                (to, message) -> message instanceof ToLane.Voted voted && voted.vote() instanceof Vote.Committed);
+        // The source takes its own copy back for the first move, and only then sets it aside for the second.
+        for (int i = 0; i < attempts.size(); i++) {
+            story.cluster.timeline().after(Micros.ofMillis(3_000 + 20 * i), attempts.get(i));
+        }
+
+        loseAndForce(List.of(stores.get(1)));
+
+        assertThat(confirmations).isEmpty();
+    }
+
     private void assertNothingIsLostWhenTheTargetReturns() {
         var early = openForAWhile();
         early.ifPresent(client -> add(client, 10));

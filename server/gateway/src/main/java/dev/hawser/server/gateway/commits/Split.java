@@ -50,7 +50,7 @@ final class Split {
             readsDoubtfulCopy |= !whole.parts().get(i).reads().isEmpty() && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             firstGroupOfPart[i] = share.entry().firstGroup();
-groupOfPart[i] = named == 0 ? firstGroupOfPart[i] : named;
+            groupOfPart[i] = named == 0 ? firstGroupOfPart[i] : named;
             if (groupOfPart[i] != share.group()) {
                 misplaced.add(share);
             }

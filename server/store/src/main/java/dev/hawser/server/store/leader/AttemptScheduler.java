@@ -128,7 +128,7 @@ final class AttemptScheduler {
     }
 
     void onCheck(Mailbox lane, ToGroup.Check message) {
-Attempt attempt = message.attempt();
+        Attempt attempt = message.attempt();
         int turnRequest = turns.requestOf(attempt.id());
         var id = AttemptId.of(attempt);
         check(new Check(lane, id, 0), attempt, message.movedIn(), vote -> {
@@ -138,11 +138,12 @@ Attempt attempt = message.attempt();
     }
 
     void onRecheck(Mailbox lane, ToGroup.Recheck message) {
-int denier = message.denier();
+        int denier = message.denier();
         var id = AttemptId.of(message.attempt());
         check(
                 new Check(lane, id, denier),
-message.attempt(), message.movedIn(),
+                message.attempt(),
+                message.movedIn(),
                 vote -> context.courier().send(lane, new ToLane.Rechecked(id, denier, context.group(), vote)));
     }
 
@@ -224,8 +225,9 @@ message.attempt(), message.movedIn(),
             waiting.add(request);
             return;
         }
-        Obstacle absence =
-                salvage.turnsAway(request.attempt, request.movedIn) ? Moves.MOVED : state.moves().absenceIn(request.attempt);
+        Obstacle absence = salvage.turnsAway(request.attempt, request.movedIn)
+                ? Moves.MOVED
+                : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
         if (hopeless != null) {
             batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));
@@ -312,7 +314,7 @@ message.attempt(), message.movedIn(),
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
-final List<Integer> movedIn;
+        final List<Integer> movedIn;
 
         /** The request for a turn that it came under. A later one is its rerun's, after another group has denied it. */
         final int turnRequest;
@@ -329,7 +331,7 @@ final List<Integer> movedIn;
             this.lane = lane;
             this.groups = message.groups();
             this.attempt = message.attempt();
-this.movedIn = message.movedIn();
+            this.movedIn = message.movedIn();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }

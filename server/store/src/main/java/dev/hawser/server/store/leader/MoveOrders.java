@@ -48,12 +48,16 @@ final class MoveOrders {
             Moves.Place place = moves.placeOf(share.id());
             boolean isSource = share.group() == group;
             // Only the log ends a move. What a leader has found out may be out of date, as it may have been deposed.
-            if (place.move() == move && (place.stage() == Moves.Stage.HERE || (isSource && place.stage() == Moves.Stage.ARRIVING))) {
+            if (place.move() == move
+                    && (place.stage() == Moves.Stage.HERE || (isSource && place.stage() == Moves.Stage.ARRIVING))) {
                 ended.add(share);
             } else if (isSource && salvage.lostShares().contains(share.id())) {
                 // A share without a whole copy cannot move, and could not be deleted while it waited to.
                 batcher.log(new Command.KeepLostShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
-            } else if (share.callingOff() && isSource && moves.mayLeave(share.id(), move) && !salvage.isAboutToBeSetAside(share.id())) {
+            } else if (share.callingOff()
+                    && isSource
+                    && moves.mayLeave(share.id(), move)
+                    && !salvage.isAboutToBeSetAside(share.id())) {
                 batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
             }
         }

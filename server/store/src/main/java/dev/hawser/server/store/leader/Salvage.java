@@ -1,10 +1,8 @@
 package dev.hawser.server.store.leader;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hawser.server.directory.Shares;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.leader.Batcher.Haste;
@@ -15,10 +13,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,8 +88,8 @@ final class Salvage {
         leavingBy.clear();
         answersByShare.keySet().retainAll(missed.stream().map(ShareEntry::id).collect(Collectors.toSet()));
         lost.entrySet()
-                .removeIf(entry ->
-                        missed.stream().noneMatch(share -> share.id() == entry.getKey() && share.moves() == entry.getValue()));
+                .removeIf(entry -> missed.stream()
+                        .noneMatch(share -> share.id() == entry.getKey() && share.moves() == entry.getValue()));
         List<Arrivals.Wanted> wanted = new ArrayList<>();
         for (ShareEntry share : missed) {
             if (moves.lacks(share.id(), share.moves(), false)) {
@@ -100,13 +99,20 @@ final class Salvage {
             }
         }
         for (ShareEntry share : Objects.requireNonNull(movingWhenForced)) {
-            if (share.group() == context.group()
-                    && !leavingBy.containsKey(share.id())
-                    && moves.mayLeave(share.id(), share.moves() + 1)) {
-                setAside(share, share.moves() + 1, share.movingTo());
+            int move = share.moves() + 1;
+            if (share.group() != context.group()) {
+                continue;
+            }
+            if (answersByShare.containsKey(share.id()) || leavingBy.containsKey(share.id())) {
+                // The log lacks an earlier move too. The copy that it gets back for that one must not be served either.
+                leavingBy.merge(share.id(), move, Math::max);
+            } else if (moves.mayLeave(share.id(), move)) {
+                setAside(share, move, share.movingTo());
             }
         }
-        if (!checked && leavingBy.isEmpty()) {
+        if (!checked
+                && leavingBy.entrySet().stream()
+                        .allMatch(leaving -> moves.placeOf(leaving.getKey()).move() >= leaving.getValue())) {
             checked = true;
             batcher.log(new Command.MovesChecked(term), Haste.LINGER, Batcher.Callback.NONE);
         }
@@ -120,7 +126,8 @@ final class Salvage {
      * @param movedIn those of its shares that were created in other groups
      */
     boolean turnsAway(Attempt attempt, List<Integer> movedIn) {
-        return moves.hasNoNoteOfAny(movedIn) || (!leavingBy.isEmpty() && Moves.touches(attempt, this::isAboutToBeSetAside));
+        return moves.hasNoNoteOfAny(movedIn)
+                || (!leavingBy.isEmpty() && Moves.touches(attempt, this::isAboutToBeSetAside));
     }
 
     /** Tells whether the share's target may serve it already, so that it is too late to call the move off. */

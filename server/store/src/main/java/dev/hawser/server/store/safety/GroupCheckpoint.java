@@ -54,7 +54,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.index)
                 .writeVarint(state.last)
                 .writeVarint(state.highestPartner)
-.writeVarint(state.moves.checkedTerm);
+                .writeVarint(state.moves.checkedTerm);
         state.deleted.write(header);
         state.eras.write(header);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
@@ -95,7 +95,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.index = in.readVarint();
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();
-state.moves.checkedTerm = in.readInt();
+                state.moves.checkedTerm = in.readInt();
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);
             }

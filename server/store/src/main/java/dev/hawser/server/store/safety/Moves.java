@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.replication.Replica;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -10,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;

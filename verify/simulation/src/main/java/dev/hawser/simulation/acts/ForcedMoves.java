@@ -1,0 +1,221 @@
+package dev.hawser.simulation.acts;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.simulation.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A share keeps moving between two groups, and one of them loses the end of its log and is forced. Whatever is begun after that loss and
+ * confirmed must stay. The oracles allow no loss at all, so this has a cluster of its own, in which the two groups have their own servers.
+ */
+public final class ForcedMoves {
+    private static final String SHARE = "share1";
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(20);
+
+    private final Dice dice;
+    private final Timeline timeline;
+    private final SimulatedCluster cluster;
+    private final List<SimulatedClient> writers = new ArrayList<>();
+    private final List<String> confirmed = new ArrayList<>();
+    private boolean hasLost;
+    private int keys;
+
+    public ForcedMoves(Dice dice, Timeline timeline, boolean tracesMessages) {
+        this.dice = dice;
+        this.timeline = timeline;
+        int replicas = dice.oneOf(1, 3);
+        timeline.note(() -> "act: a force amid moves, in a new cluster with " + replicas + " replicas");
+        cluster = new SimulatedCluster(Shape.plain(replicas, 3 * replicas, 3), dice.fork(), timeline);
+        if (tracesMessages) {
+            Wiretap.traceMessages(cluster);
+        }
+    }
+
+    public void play() {
+        Stage.set(cluster, 3, dice.fork());
+        int forced = dice.between(2, 3);
+        List<SimulatedServer> victims = dice.some(cluster.shape().replicas(), holdersOf(forced));
+        List<SimulatedServer> others = holdersOf(5 - forced);
+        SimulatedClient console = cluster.newClient(0);
+        Timer moving = console.loop().every(dice.scaled(100_000, 1_500_000), () -> {
+            var unused = console.hawser().adminAsync("move", Json.write(Order.forMove(SHARE, dice.between(2, 3))));
+        });
+        Timer joining = console.loop().every(Micros.ofSeconds(2), this::addWriter);
+        addWriter();
+        pass(1_000, 3_000);
+
+        lose(victims, others);
+        pass(3_000, 4_000);
+        boolean wasForced = force(forced, victims);
+        pass(1_000, 5_000);
+        others.forEach(SimulatedServer::start);
+        pass(3_000, 6_000);
+        moving.cancel();
+        joining.cancel();
+        writers.forEach(writer -> writer.process().kill());
+        // Replicas that elect a leader on old disks by themselves know of no loss, and promise nothing.
+        if (wasForced) {
+            judge();
+        }
+    }
+
+    /** Of three replicas, one is gone for good. The others have old disks, or one has been cut off and the other has an empty disk. */
+    private void lose(List<SimulatedServer> victims, List<SimulatedServer> others) {
+        List<SimulatedDisk> copies =
+                victims.stream().map(victim -> victim.disk().copy()).toList();
+        boolean lags = victims.size() > 1 && dice.chance(0.5);
+        Runnable reconnect = lags
+                ? cluster.network()
+                        .partition(
+                                victims.get(0).host()::equals,
+                                host -> !host.equals(victims.get(0).host()))
+                : () -> {};
+        pass(1, lags ? 4_000 : 1_500);
+        var sealed = Wiretap.keep(
+                cluster,
+                (to, message) ->
+                        message instanceof ToGroup.Piece piece && piece.piece().sealed());
+        timeline.runUntil(() -> !sealed.isEmpty(), Micros.ofSeconds(3));
+        timeline.runFor(dice.scaled(100, 200_000));
+        if (dice.chance(0.7)) {
+            others.forEach(SimulatedServer::kill);
+        }
+        if (victims.size() > 1) {
+            victims.get(2).cutPower();
+            victims.get(1).swapDisk(lags ? new SimulatedDisk(dice.fork()) : copies.get(1));
+            victims.get(1).start();
+        }
+        if (!lags) {
+            victims.get(0).swapDisk(copies.get(0));
+            victims.get(0).start();
+        }
+        reconnect.run();
+        hasLost = true;
+    }
+
+    /** The replicas may not reach the directory at first, and may restart before they do. The operator then repeats the order. */
+    private boolean force(int group, List<SimulatedServer> victims) {
+        List<Integer> ids = victims.stream().map(SimulatedServer::id).toList();
+        Runnable mend = dice.chance(0.5)
+                ? cluster.meshes()
+                        .tap((from, to, parcel) ->
+                                !ids.contains(from) || to.kind() != Mailbox.Kind.GROUP || to.number() != 0)
+                : () -> {};
+        boolean wasForced = orderForce(group);
+        pass(100, 7_000);
+        for (SimulatedServer victim : victims) {
+            if (victim.isUp() && dice.chance(0.4)) {
+                victim.kill();
+                victim.start();
+            }
+        }
+        mend.run();
+        pass(2_000, 3_000);
+        for (int tries = 0; tries < 3 && orderForce(group); tries++) {
+            pass(6_000, 7_000);
+        }
+        return wasForced;
+    }
+
+    private boolean orderForce(int group) {
+        SimulatedClient operator = cluster.newClient(0);
+        CompletableFuture<String> order =
+                operator.hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(group)));
+        cluster.await(order::isDone, PATIENCE_MICROS, () -> "the force is answered");
+        operator.process().kill();
+        timeline.note(() -> "operator: the force is " + (order.isCompletedExceptionally() ? "refused" : "taken"));
+        return !order.isCompletedExceptionally();
+    }
+
+    private void judge() {
+        SimulatedClient reader = cluster.newClient(0);
+        long endMicros = timeline.nowMicros() + PATIENCE_MICROS;
+        do {
+            Violation.require(
+                    timeline.nowMicros() < endMicros,
+                    () -> "the move does not end: " + status(reader).problems());
+            pass(1_000, 1_000);
+        } while (!status(reader).movingShares().isEmpty());
+        pass(1_000, 1_000);
+        if (status(reader).problems().stream().anyMatch(problem -> problem.contains("no whole copy"))) {
+            Violation.require(confirmed.isEmpty(), () -> "the share is called lost, but had confirmed " + confirmed);
+            return;
+        }
+        cluster.connect(reader, List.of(SHARE));
+        var boxes = reader.share(SHARE).map("boxes", String.class);
+        var outcome = cluster.await(
+                reader.hawser().runAsync(tx -> boxes.put(tx, "last", "")), PATIENCE_MICROS, "the share takes a commit");
+        Violation.require(outcome instanceof Outcome.Committed, () -> "the last commit is " + outcome);
+        var snapshot = reader.hawser().snapshot();
+        List<String> missing = confirmed.stream()
+                .filter(key -> !boxes.containsKey(snapshot, key))
+                .toList();
+        Violation.require(
+                missing.isEmpty(), () -> "these were confirmed after the loss, and have vanished: " + missing);
+    }
+
+    /** Those that have seen the lost history are closed, so new ones keep coming. */
+    private void addWriter() {
+        if (writers.size() >= 3) {
+            writers.remove(0).process().kill();
+        }
+        SimulatedClient writer = cluster.newClient(0);
+        writers.add(writer);
+        writer.when(writer.open(List.of(SHARE)), (opened, failure) -> {
+            if (failure == null) {
+                write(writer);
+            }
+        });
+    }
+
+    private void write(SimulatedClient writer) {
+        if (writer.hawser().state() == ConnectionState.CLOSED) {
+            return;
+        }
+        String key = "box" + ++keys;
+        boolean mustStay = hasLost;
+        var boxes = writer.share(SHARE).map("boxes", String.class);
+        writer.when(writer.hawser().runAsync(tx -> boxes.put(tx, key, "")), (outcome, failure) -> {
+            timeline.note(() -> writer + " puts " + key + ": " + (outcome != null ? outcome : failure));
+            if (mustStay && outcome instanceof Outcome.Committed) {
+                confirmed.add(key);
+            }
+            writer.loop().schedule(dice.scaled(10_000, 500_000), () -> write(writer));
+        });
+    }
+
+    private List<SimulatedServer> holdersOf(int group) {
+        return cluster.stores().stream()
+                .filter(store -> cluster.await(store.report(), PATIENCE_MICROS, "a server reports").replicas().stream()
+                        .anyMatch(replica -> replica.group() == group))
+                .toList();
+    }
+
+    private ClusterStatus status(SimulatedClient via) {
+        return Json.read(
+                cluster.await(via.hawser().adminAsync("status", "{}"), PATIENCE_MICROS, "the status comes"),
+                ClusterStatus.class);
+    }
+
+    private void pass(int leastMillis, int mostMillis) {
+        timeline.runFor(Micros.ofMillis(dice.between(leastMillis, mostMillis)));
+    }
+}
