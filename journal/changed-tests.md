@@ -37,6 +37,9 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LostFilesTest.logsThatHaveLostTheirOldestSegmentsStopAQuietGroup` | The quiet group has commits and a checkpoint first. | The same demand. It was also run with the old workload, and passes. |
 | `SeedsTest.aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp` | The seed is gone, and `LateFounderTest` tells its story. | The story failed for the same cause, and does not change with the messages. |
 | `DecoderFuzzerTest` and `LeadingTest` | They build their records, headers and messages with the new fields. | The same demands. |
+| The stories of `server/replication` that force a group, and `Storm` | They give the order through `Cluster.force`, which first surveys the logs, as the command does. | The same replicas get it, with the same demands. |
+| `ForcingTest.aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone` | It sets the floor after its move, and is no longer expected to fail. | The directory always does. It fails without the fix. |
+| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It is gone. | Its second order is now refused, as the first has worked. The same story without that order passes. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |
 | `ViewsTest` and `OutcomesTest` in Java | The scripted gateway confirms the view before a second open returns. A bound is denied with its own reason. | The same demands. |

@@ -1,6 +1,6 @@
 # A force cannot start a group that has moved away from its founders
 
-Reports: R11. Harm: hang. State: partly fixed.
+Reports: R11. Harm: hang. State: fixed.
 
 **How it showed.** A group had moved, and its holders then lost their disks. The force was accepted, and no leader ever came.
 
@@ -8,12 +8,12 @@ Reports: R11. Harm: hang. State: partly fixed.
 
 **Fix.** If no holder answers with any log during the wait of a force, an empty replica takes the voters that a fresh directory wants as its founders. The first leader opens its term with an entry that names them, so restarts and newcomers find them in the log.
 
-If the only log that is left is so old that most of its voters are gone, the group does not start from it, and not without it. No fix for that was tried. The forced replica with the best log would have to log the wanted voters by itself, and that is safe only if no two do so with different voters.
+The only log that is left may also be so old that most of its voters are gone. If it ends below the directory's floor, at most half of its voters are holders, and no other replica tells of a better one, its replica appends an entry that names the wanted voters and itself.
+It does so without a leader, in a term that it draws at random, and an ordinary election follows. If two replicas do that, any majorities of their voters have a wanted voter in common.
+A first attempt did not look at the floor. `StormTest` then lost commits in two seeds, in which the replicas had been told of holders that were older than their logs.
 
-**For users.** If the only replica of a group that has any data is so old that most of the voters it knows no longer hold the group, `force-rejoin` does not start the group until that server is stopped or emptied.
+**Cost.** A replica that is asked what it holds now says where its log ends.
 
-**Cost.** None.
+**Test.** `ForcingTest.aGroupThatHasLeftItsFoundersStartsFromEmptyDisks` and `soDoesAGroupWithOneReplica`, which failed before the fix. `emptyReplicasDoNotFoundAGroupAnewBesideOneThatHasItsLog` guards the fix itself. On real servers the first reproduction now starts. `aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone`, `suchAGroupKeepsTheBestOfTwoOldLogsThroughRestarts` and `aSoleReplicaStartsFromALogThatNamesItsPredecessor` failed before the second part. The first of them now sets the floor after its move, as the directory does.
 
-**Test.** `ForcingTest.aGroupThatHasLeftItsFoundersStartsFromEmptyDisks` and `soDoesAGroupWithOneReplica`, which failed before the fix. `emptyReplicasDoNotFoundAGroupAnewBesideOneThatHasItsLog` guards the fix itself. On real servers the first reproduction now starts. `aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone` is expected to fail.
-
-**Review.** A second person confirmed the case that is left, and added its expected failure. By reading, a holder with a log that is silent during the wait is passed over, as the operator has accepted, and stops when it returns.
+**Review.** A second person confirmed the case of the old log, and added its story. By reading, a holder with a log that is silent during the wait is passed over, as the operator has accepted, and stops when it returns.

@@ -1,15 +1,15 @@
 # A force whose order misses a replica leaves its group stopped
 
-Reports: none. Harm: hang. State: open.
+Reports: none. Harm: hang. State: fixed.
 
 **How it showed.** In a story, the order of a `force-rejoin` was lost on its way to one of two running replicas. The command succeeded, and the directory stayed stopped until it was given again.
 
-**Cause.** The fix for [replaced runs](a-replaced-run-wakes-and-counts.md) has a replica count a forced vote only once it has had the order itself, and the order is sent once. We kept that fix, as the bug that it mends loses commits.
+**Cause.** The first fix for [replaced runs](a-replaced-run-wakes-and-counts.md) had a replica count a forced vote only once it had had the order itself, and the order was sent once.
 
-**Fix.** Not tried yet. The gateway could repeat the order until each replica has acknowledged it.
+**Fix.** A forced run's messages now show how recent its order is, so a replica that has run on needs no order to count it. One that has restarted needs the order for its own vote.
+So the gateway repeats it for up to 3 s, until each server has confirmed it (`ForceOrders`), and its answer names those that have not.
 
-**Cost.** None yet.
+**Cost.** One more message between servers. The command waits for the confirmations.
 
-**Test.** `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins` is the story as it was before that fix, and is expected to fail.
-
-**For users.** If a network fault keeps a `force-rejoin` from one replica, the group may stay stopped until the command is given again.
+**Test.** `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins`, which failed before the fix. Its twin, which gave the order a second time, is gone, as there is then nothing left to force.
+`ForcingTest.aReplicaThatHasRunOnNeedsNoOrderToCountAForcedOne`, `anOrderThatIsLostAtFirstIsRepeated` and `theOperatorHearsOfAServerThatTheOrderNeverReached` are new.

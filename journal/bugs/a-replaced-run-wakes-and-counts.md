@@ -1,6 +1,6 @@
 # A frozen server wakes beside its stand-in, and both sides of a split confirm commits
 
-Reports: K1 P1. Harm: lost data. State: partly fixed.
+Reports: K1 P1. Harm: lost data. State: fixed.
 
 **How it showed.** A server froze, and a stand-in with its id caught up. The network split, with one of the two on each side, and the old one woke. Each side had a majority, and two clients got the same free slot.
 
@@ -13,20 +13,21 @@ A unanimous election was a second way in, as its rejoining voters counted at onc
 
 **Cost.** A new kind of entry, a new field in a checkpoint's header, and a changed message between replicas. If a voter that was not rejoining fails in the moment between a unanimous election and its first entry, the group waits for it,
 as it would have done a moment earlier. A late message of a dead run can make the living one rejoin once more. Half or more of the voters running twice is still outside the promise, as is a sole voter that runs twice.
-A replica that an operator's order did not reach does not count the forced ones. A group that loses its leader before they are admitted may need one more force.
+An order to force a group, and each message between replicas, carry a position in the log. Each force adds one version to the directory.
 
 **Test.** `TwinTest`, of which four stories failed before the fix, and `StormTest.noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn`, of which 31 seeds in 400 did.
 On real servers, with an empty and with a copied folder for the stand-in, only one side now confirms commits, and the old run exits once the network has healed.
 `LeadingTest` and `DecoderFuzzerTest` build their messages and headers with the new fields.
 
-**Review.** A second person broke this in two ways, each with lost commits. A run that was forced, or was waiting with the order, counted for ever, also beside its stand-in. Now each replica notes its log's admissions when the order reaches it, and counts a forced run only until there is a later one.
+**Review.** A second person broke this in two ways, each with lost commits. A run that was forced, or was waiting with the order, counted for ever, also beside its stand-in. Each replica then noted its log's admissions when the order reached it, and counted a forced run only until there was a later one.
 And after a force had dropped the entry that admitted an old run, that run's vote elected a second leader. A replica now starts over when a candidate's log shows that it has missed a force.
 Four more stories in `TwinTest` failed before that, as did one seed in 400 of the new `StormTest.noConfirmedCommandIsLostIfOnlySoundReplicasAreForced`. The same hole for founders was [closed with their own fix](new-group-never-starts.md). The first reproduction on real servers, `WokenTwinTest`, passes.
 Two stories in `RaftTest` and one in `RejoiningTest` forced one replica alone, which `force-rejoin` never does. They now give the order to both that run, and assert the same.
 
-**Review.** A third person broke the rule for forced runs with a second force. Each order makes a replica trust every forced run anew, up to the admissions that its log has then, and so also a run of an earlier force that a stand-in has replaced since.
-If that run wakes on one side of a split, it elects a second leader, and commits that were confirmed after the second force are lost. `TwinTest.suchARunElectsNobodyAfterASecondForce` is expected to fail, and the same story without the second order passes. It was not tried on real servers.
-No fix has been tried. Next, give each order a number, let a forced run's messages carry it, and count only the runs of the latest order.
-By reading only: a replica tells that it has missed a force by a gap of 1,000 terms, and two histories that were each forced can lie closer than that.
+**Review.** A third person broke the rule for forced runs with a second force. Each order made a replica trust every forced run anew, and so also a run of an earlier force that a stand-in had replaced since.
+Now the order carries the end of the furthest log that the operator's survey found, and a forced run's messages repeat it (`Credential`). The run counts until a log admits its server beyond there, so a later order gives it nothing.
+Admissions are compared by term and then by index, as a force uses indexes again. `TwinTest.suchARunElectsNobodyAfterASecondForce` failed before that. It was not tried on real servers.
 
-**For users.** If a server freezes during a `force-rejoin`, gets a stand-in, and wakes during a network split after a second `force-rejoin`, confirmed commits can be lost; so end the old process before starting a stand-in.
+That person also suspected that two forced histories can lie within 1,000 terms of each other. They could, and the later one could even have the lower terms, if no replica had kept the first one's log.
+A leader now raises the directory's floor after a force, and an order goes on beyond the floor (`ForcingTest.eachForceGoesOnFarBeyondTheLastThoughNoLogIsLeft`, which failed before).
+That leaves a second force that loses every log of the group before the first one's floor has reached a directory that survives. And an operator who forces a run while another run of that server is admitted has made both count.

@@ -9,6 +9,7 @@ import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
+import dev.hawser.server.admin.ForceOrders;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.Catalog;
@@ -82,6 +83,7 @@ public final class Server {
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
+    private final ForceOrders forceOrders;
     private final Witnesses witnesses;
     private final Deletions deletions;
     private final Placer placer;
@@ -132,7 +134,8 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        catalog = new ServerCatalog(control, clock, new Admin(control, courier, chores, survey), deletions);
+        forceOrders = new ForceOrders(control, courier);
+        catalog = new ServerCatalog(control, clock, new Admin(control, forceOrders, chores, survey), deletions);
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
             membership.learn(directory);
@@ -278,6 +281,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
+                forceOrders,
                 this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         control.copy().onSaved(directory -> reconcile());
@@ -397,7 +401,8 @@ public final class Server {
         return logFailure != null ? logFailure : control.copy().saveFailure();
     }
 
-    private void forceRejoin(Outage outage) {
+    private void forceRejoin(int gateway, Outage outage) {
+        courier.send(Mailbox.ofServer(gateway), new ToServer.ForceConfirmed(outage));
         if (replicas != null) {
             replicas.forceRejoin(outage);
         }

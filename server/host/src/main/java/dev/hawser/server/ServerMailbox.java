@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.admin.ForceOrders;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.copy.Heartbeats;
@@ -11,7 +12,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
@@ -24,7 +25,8 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
-        Consumer<Outage> forceRejoin)
+        ForceOrders forceOrders,
+        BiConsumer<Integer, Outage> forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -67,7 +69,9 @@ record ServerMailbox(
         } else if (message instanceof ToServer.Report report) {
             survey.onReport(from, report);
         } else if (message instanceof ToServer.ForceRejoin order) {
-            forceRejoin.accept(order.outage());
+            forceRejoin.accept(from, order.outage());
+        } else if (message instanceof ToServer.ForceConfirmed confirmed) {
+            forceOrders.onConfirmed(confirmed.outage());
         }
     }
 }

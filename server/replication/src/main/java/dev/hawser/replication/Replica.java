@@ -38,10 +38,15 @@ public interface Replica {
     void learn(Position floor, List<Integer> wanted, List<Integer> holders);
 
     /**
-     * An operator's order to vote again without the proof that nothing was lost, and to count the others that do. So every
-     * running replica must get it. It can lose confirmed commits.
+     * An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits.
+     *
+     * @param furthest the furthest {@link #last} of the running replicas, as they reported it before the order was given. A run of this
+     *     server that is admitted beyond that replaces this one.
      */
-    void forceRejoin();
+    void forceRejoin(Position furthest);
+
+    /** Returns the end of its log. */
+    Position last();
 
     /** Lets it vote without waiting for the others. The caller must know that this server has never run the replica before. */
     void voteAsFounder();

@@ -106,7 +106,7 @@ class DamageTest {
 
         // The damaged replicas could outvote the sound one, if they did not wait for it.
         cluster.node(3).loop().pauseFor(2_000_000);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
 
         cluster.commit(1);
         cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
@@ -123,7 +123,7 @@ class DamageTest {
         left.forEach(Node::restart);
         cluster.runMillis(1_000);
 
-        left.forEach(node -> node.replica().forceRejoin());
+        cluster.force(0, left);
 
         cluster.commit(1);
     }

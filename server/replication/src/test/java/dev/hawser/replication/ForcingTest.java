@@ -7,7 +7,6 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
 class ForcingTest {
@@ -15,7 +14,7 @@ class ForcingTest {
     void aForcedGroupWaitsForASoundReplicaThatIsReadingItsCheckpoint() {
         Cluster cluster = startTwoDamagedBesideASlowOne();
 
-        force(cluster.nodes());
+        cluster.forceAll();
         cluster.runMillis(8_000);
 
         cluster.commit(1);
@@ -25,9 +24,9 @@ class ForcingTest {
     void aSecondForceDoesNotEndThatWait() {
         Cluster cluster = startTwoDamagedBesideASlowOne();
 
-        force(cluster.nodes());
+        cluster.forceAll();
         cluster.runMillis(1_000);
-        force(cluster.nodes());
+        cluster.forceAll();
         cluster.runMillis(7_000);
 
         cluster.commit(1);
@@ -46,7 +45,7 @@ class ForcingTest {
         cluster.node(3).backgroundLoop().pauseFor(8_000_000);
         cluster.runMillis(1_000);
 
-        force(cluster.nodes());
+        cluster.forceAll();
         cluster.runMillis(8_000);
 
         cluster.commit(1);
@@ -63,30 +62,86 @@ class ForcingTest {
             cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(new MemoryDisk()));
             cluster.runMillis(1_000 + 70 * seed);
 
-            force(cluster.nodes().subList(0, 4));
+            cluster.force(0, cluster.nodes().subList(0, 4));
 
             cluster.commit(1);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-force-cannot-start-a-group-that-left-its-founders.md",
-            withExceptions = AssertionError.class)
     void aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone() {
         var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
         MemoryDisk old = cluster.node(3).disk().copy();
         cluster.moveTo(0, List.of(3, 4, 5));
+        cluster.setFloor(cluster.awaitLeader().replica().committed());
+
         cluster.nodes().forEach(Node::crash);
         cluster.node(3).restartWith(old);
         cluster.node(4).restartWith(new MemoryDisk());
         cluster.node(5).restartWith(new MemoryDisk());
         cluster.runMillis(1_000);
 
-        force(cluster.nodes().subList(2, 5));
+        cluster.force(0, cluster.nodes().subList(2, 5));
         cluster.runMillis(10_000);
 
         cluster.awaitLeader();
+    }
+
+    @Test
+    void suchAGroupKeepsTheBestOfTwoOldLogsThroughRestarts() {
+        for (int seed = 0; seed < 10; seed++) {
+            var cluster = new Cluster(seed, 7, 5, 1, ReplicationSettings.tiny()).start();
+            MemoryDisk older = cluster.node(4).disk().copy();
+            cluster.commit(10 + 40 * seed);
+            cluster.runMillis(100);
+            MemoryDisk old = cluster.node(5).disk().copy();
+            cluster.moveTo(0, List.of(4, 5, 6));
+            cluster.setFloor(cluster.awaitLeader().replica().committed());
+            cluster.nodes().forEach(Node::crash);
+            cluster.node(4).restartWith(older);
+            cluster.node(5).restartWith(old);
+            cluster.node(6).restartWith(new MemoryDisk());
+            cluster.runMillis(1_000);
+
+            cluster.force(4, 5, 6);
+
+            cluster.commit(5);
+            cluster.runMillis(200);
+            cluster.nodes().subList(3, 6).forEach(Node::restart);
+            cluster.commit(300);
+            assertThat(cluster.awaitLeader().status().voters()).containsExactly(4, 5, 6);
+        }
+    }
+
+    @Test
+    void aSoleReplicaStartsFromALogThatNamesItsPredecessor() {
+        var cluster = new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start();
+        cluster.node(1).replica().moveTowards(List.of(2));
+        cluster.awaitCaughtUp(2);
+        MemoryDisk old = cluster.node(2).disk().copy();
+        cluster.moveTo(0, List.of(2));
+        cluster.setFloor(cluster.awaitLeader().replica().committed());
+        cluster.node(1).crash();
+        cluster.node(2).restartWith(old);
+        cluster.runMillis(1_000);
+
+        cluster.force(2);
+
+        cluster.commit(300);
+        cluster.node(2).restart();
+        cluster.commit(1);
+    }
+
+    @Test
+    void aReplicaThatHasRunOnNeedsNoOrderToCountAForcedOne() {
+        var cluster = Cluster.of(3);
+        cluster.node(1).crash();
+        cluster.node(2).restart();
+        cluster.runMillis(2_000);
+
+        cluster.force(2);
+
+        cluster.commit(1);
     }
 
     @Test
@@ -112,7 +167,7 @@ class ForcingTest {
         cluster.node(6).backgroundLoop().pauseFor(8_000_000);
         cluster.runMillis(1_000);
 
-        force(cluster.nodes().subList(3, 6));
+        cluster.force(0, cluster.nodes().subList(3, 6));
         cluster.runMillis(8_000);
 
         cluster.commit(1);
@@ -126,7 +181,7 @@ class ForcingTest {
         cluster.history(0).giveUp();
         cluster.runMillis(1_000);
 
-        force(holders);
+        cluster.force(0, holders);
         cluster.commit(5);
         cluster.runMillis(200);
         holders.forEach(Node::restart);
@@ -146,9 +201,5 @@ class ForcingTest {
         cluster.node(3).backgroundLoop().pauseFor(8_000_000);
         cluster.runMillis(1_000);
         return cluster;
-    }
-
-    private static void force(List<Node> nodes) {
-        nodes.forEach(node -> node.replica().forceRejoin());
     }
 }

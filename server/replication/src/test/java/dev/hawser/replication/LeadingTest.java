@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.message.Credential;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Mailbox;
@@ -198,7 +199,8 @@ class LeadingTest {
         cluster.runMillis(10);
 
         ReplicaStatus leader = cluster.node(2).status();
-        var stale = new Envelope(leader.term() - 1, 7, 1, false, new Message.Ack(1, leader.appliedIndex() + 1));
+        var stale = new Envelope(
+                leader.term() - 1, 7, Credential.FOUNDER, false, new Message.Ack(1, leader.appliedIndex() + 1));
         cluster.network().deliver(new Network.Packet(3, new Mailbox(2, Mailbox.Kind.RAFT, 0), stale.encode()));
         cluster.runMillis(100);
 

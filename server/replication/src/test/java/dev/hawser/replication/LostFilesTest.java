@@ -153,7 +153,7 @@ class LostFilesTest {
             node.start();
         }
         cluster.runMillis(1_000);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
 
         cluster.commit(1);
     }
@@ -283,8 +283,7 @@ class LostFilesTest {
         cluster.node(1).start();
         cluster.runMillis(100);
         cluster.history(0).giveUpAfter(kept);
-        cluster.node(1).replica().forceRejoin();
-        cluster.node(2).replica().forceRejoin();
+        cluster.force(1, 2);
         cluster.commit(20);
 
         cluster.node(3).start();
@@ -314,8 +313,8 @@ class LostFilesTest {
             cluster.network().heal();
             cluster.runMillis(100);
             cluster.history(0).giveUpAfter(kept);
-            cutOff.replica().forceRejoin();
-            wiped.replica().forceRejoin();
+            cutOff.replica().forceRejoin(cutOff.replica().last());
+            wiped.replica().forceRejoin(cutOff.replica().last());
             cluster.commit(20);
 
             absent.start();
@@ -394,8 +393,7 @@ class LostFilesTest {
         cluster.node(3).start();
         cluster.runMillis(100);
         cluster.history(0).giveUpAfter(kept);
-        cluster.node(2).replica().forceRejoin();
-        cluster.node(3).replica().forceRejoin();
+        cluster.force(2, 3);
         cluster.commit(1);
         return cluster;
     }

@@ -199,8 +199,7 @@ class RejoiningTest {
         cluster.node(1).restart();
         cluster.node(2).restart();
 
-        cluster.node(1).replica().forceRejoin();
-        cluster.node(2).replica().forceRejoin();
+        cluster.force(1, 2);
 
         cluster.commit(1);
     }
@@ -228,7 +227,7 @@ class RejoiningTest {
         cluster.history(0).giveUp();
         cluster.nodes().forEach(node -> node.restartWith(new MemoryDisk()));
         cluster.runMillis(1_000);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
         cluster.commit(1);
         cluster.runMillis(200);
 
@@ -246,8 +245,7 @@ class RejoiningTest {
         cluster.network().heal();
         cluster.network().isolate(1);
         cluster.node(2).restartWith(new MemoryDisk());
-        cluster.node(2).replica().forceRejoin();
-        cluster.node(3).replica().forceRejoin();
+        cluster.force(2, 3);
         assertThatThrownBy(() -> cluster.runMillis(6_000)).hasMessageContaining("commands held by the new leader");
 
         cluster.network().heal();

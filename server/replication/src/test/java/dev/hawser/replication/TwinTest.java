@@ -8,7 +8,6 @@ import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.message.Message;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that was taken for dead, and got a stand-in, wakes. The history fails a story if a confirmed command is lost. */
 class TwinTest {
@@ -152,10 +151,8 @@ class TwinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-replaced-run-wakes-and-counts.md", withExceptions = AssertionError.class)
     void suchARunElectsNobodyAfterASecondForce() {
-        assertItElectsNobodyAfterAnOutage(
-                () -> cluster.nodes().forEach(node -> node.replica().forceRejoin()));
+        assertItElectsNobodyAfterAnOutage(cluster::forceAll);
     }
 
     @Test
@@ -163,7 +160,7 @@ class TwinTest {
         cluster.node(3).restart();
         cluster.network().isolate(3);
         cluster.runMillis(100);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
         cluster.runMillis(100);
         cluster.network().heal();
         replace(3);
@@ -184,7 +181,7 @@ class TwinTest {
         cluster.node(2).restartWith(new MemoryDisk());
         cluster.history(0).giveUp();
         cluster.runMillis(100);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
         cluster.commit(1);
         cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
         assertThat(cluster.awaitLeader().id()).isEqualTo(1);
@@ -222,7 +219,7 @@ class TwinTest {
     private void replaceAForcedRun() {
         cluster.node(3).restart();
         cluster.network().isolate(3);
-        cluster.nodes().forEach(node -> node.replica().forceRejoin());
+        cluster.forceAll();
         cluster.await("the force", () -> cluster.node(3).status().role() == ReplicaStatus.Role.FOLLOWER);
         cluster.network().heal();
         replace(3);

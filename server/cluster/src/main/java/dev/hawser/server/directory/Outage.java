@@ -2,6 +2,7 @@ package dev.hawser.server.directory;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Position;
 
 /**
  * One replica's present wait for a leader, as it has reported it. An order to force the replica names this, so that a late copy cannot
@@ -9,13 +10,20 @@ import dev.hawser.kernel.bytes.ByteWriter;
  *
  * @param id changes when the replica restarts, hears a leader, or is forced
  * @param reportedAtMicros by that replica's own clock
+ * @param furthest in a report, the end of the replica's log. In an order, the furthest that any log of the group was known to reach
  */
-public record Outage(int server, int group, long id, long reportedAtMicros) {
+public record Outage(int server, int group, long id, long reportedAtMicros, Position furthest) {
+
+    public Outage reaching(Position further) {
+        return new Outage(server, group, id, reportedAtMicros, further);
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(server).writeVarint(group).writeLong(id).writeLong(reportedAtMicros);
+        furthest.write(out);
     }
 
     public static Outage read(ByteReader in) {
-        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong());
+        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong(), Position.read(in));
     }
 }

@@ -127,6 +127,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Answers {@code ForceRejoin}, whether or not the replica obeys. */
+    record ForceConfirmed(Outage outage) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            outage.write(out.writeByte(56));
+        }
+    }
+
     /**
      * Goes with each heartbeat, for {@link Paths}. Both lists are empty as a rule.
      *
@@ -260,6 +268,7 @@ public sealed interface ToServer extends Message {
             case 52 -> new AskCommitted(in.readVarint());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
+            case 56 -> new ForceConfirmed(Outage.read(in));
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

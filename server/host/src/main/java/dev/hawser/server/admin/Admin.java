@@ -2,7 +2,6 @@ package dev.hawser.server.admin;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
-import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
@@ -16,8 +15,6 @@ import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
-import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Rooms;
 import java.util.List;
@@ -31,16 +28,16 @@ public final class Admin {
     private static final int MAX_ARGUMENT_CHARS = 4_096;
 
     private final Control control;
-    private final Courier courier;
+    private final ForceOrders forceOrders;
     private final Loop slowLoop;
     private final Survey survey;
 
     private record Call(Confirmation confirmation, Answer<Object> answer) {}
 
     /** Makes an admin that works on the control loop, and leaves JSON to the slow one. */
-    public Admin(Control control, Courier courier, Loop slowLoop, Survey survey) {
+    public Admin(Control control, ForceOrders forceOrders, Loop slowLoop, Survey survey) {
         this.control = control;
-        this.courier = courier;
+        this.forceOrders = forceOrders;
         this.slowLoop = slowLoop;
         this.survey = survey;
     }
@@ -171,14 +168,10 @@ public final class Admin {
         if (control.client().hasExpired(ticket)) {
             throw new Refusal(Problem.Code.UNAVAILABLE, "the order reached this gateway too late; see 'hawser status'");
         }
-        for (Outage outage : ticket.outages()) {
-            if (layout.server(outage.server()) != null) {
-                courier.send(Mailbox.ofServer(outage.server()), new ToServer.ForceRejoin(outage));
-            }
-        }
-        List<Integer> forced =
-                ticket.outages().stream().map(Outage::group).distinct().toList();
-        call.answer.accept(new Order.Done("the running replicas of groups " + forced + " have been told to vote", 0));
+        List<Outage> known = ticket.outages().stream()
+                .filter(outage -> layout.server(outage.server()) != null)
+                .toList();
+        forceOrders.deliver(ticket, known, call.answer);
     }
 
     private static List<Outage> outages(Layout layout, @Nullable Integer number, Map<Integer, Survey.Reply> replies) {

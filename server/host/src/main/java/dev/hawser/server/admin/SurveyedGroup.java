@@ -1,6 +1,7 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Position;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
 import dev.hawser.server.admin.ClusterStatus.Role;
@@ -66,9 +67,11 @@ final class SurveyedGroup {
 
     /** Returns what an order to force the running replicas must name. */
     List<Outage> outages() {
-        return running().stream()
+        List<Outage> reported = running().stream()
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
+        Position furthest = reported.stream().map(Outage::furthest).reduce(entry.floor(), Position::max);
+        return reported.stream().map(outage -> outage.reaching(furthest)).toList();
     }
 
     boolean isMajorityRunning() {

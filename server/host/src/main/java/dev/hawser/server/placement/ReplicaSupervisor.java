@@ -80,7 +80,7 @@ final class ReplicaSupervisor {
     }
 
     ReplicaReport report(long overdueIndex) {
-        var outage = new Outage(control.self(), group, outageId, loop.nowMicros());
+        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.last());
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 
@@ -110,7 +110,7 @@ final class ReplicaSupervisor {
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
         service.onForced();
-        replica.forceRejoin();
+        replica.forceRejoin(meant.furthest());
     }
 
     /** Hears that this server has never run the replica before. If not all the founders turn up, a majority of such runs starts the group. */
@@ -192,7 +192,7 @@ final class ReplicaSupervisor {
         }
         service.pursueMoves().forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);
-        if (!entry.led() || entry.isMoving() || !hasWantedVoters(status, entry)) {
+        if (mustSettle(status, entry) || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
             checking.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
@@ -239,7 +239,7 @@ final class ReplicaSupervisor {
         GroupEntry entry = fresh.layout().group(group);
         if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
-        } else if (!entry.led() || entry.isMoving()) {
+        } else if (mustSettle(status, entry)) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
             rounds.proveLead(replica, () -> settle(entry, term));
         }
@@ -285,6 +285,11 @@ final class ReplicaSupervisor {
             nextHandOverMicros = loop.nowMicros() + pauseMicros;
             replica.handOver(candidates.get(Math.floorMod(group + handOvers++, candidates.size())));
         }
+    }
+
+    /** The floor is raised after a force too. The next force then goes on beyond this one's terms, even if no log is left to show them. */
+    private static boolean mustSettle(ReplicaStatus status, GroupEntry entry) {
+        return !entry.led() || entry.isMoving() || status.term() - entry.floor().term() >= Replica.TELLING_TERMS;
     }
 
     private static boolean hasWantedVoters(ReplicaStatus status, GroupEntry entry) {

@@ -58,8 +58,13 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
-            public void forceRejoin() {
-                replica.forceRejoin();
+            public void forceRejoin(Position furthest) {
+                replica.forceRejoin(furthest);
+            }
+
+            @Override
+            public Position last() {
+                return replica.last();
             }
 
             @Override

@@ -6,25 +6,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** For each server, the index of the last {@link Operation.Admit} in a log that names it. */
-public record Admissions(Map<Integer, Long> indexes) {
+/** For each server, the last {@link Operation.Admit} in a log that names it. A force uses indexes again, so terms are kept too. */
+public record Admissions(Map<Integer, Position> entries) {
     public static final Admissions NONE = new Admissions(Map.of());
 
-    /** Stands for the index that admitted a founder's first run, which comes before every entry. */
-    public static final long FOUNDER = (1L << 60) - 1;
-
     public Admissions {
-        indexes = Map.copyOf(indexes);
+        entries = Map.copyOf(entries);
     }
 
-    /** Tells whether another run of the server has rejoined, or begun to, since the entry at this index admitted one. */
-    public boolean isReplaced(int server, long admittedIndex) {
-        return (admittedIndex == FOUNDER ? 0 : admittedIndex) < indexOf(server);
+    /** Tells whether another run of the server has rejoined, or begun to, after this position. */
+    public boolean isReplaced(int server, Position since) {
+        return since.isBefore(lastOf(server));
     }
 
-    /** Returns the index of the server's last admission, or 0. */
-    public long indexOf(int server) {
-        return indexes.getOrDefault(server, 0L);
+    /** Returns the server's last admission, or the start of the log. */
+    public Position lastOf(int server) {
+        return entries.getOrDefault(server, Position.START);
     }
 
     /** Returns the admissions of the log that has this entry too. */
@@ -32,22 +29,21 @@ public record Admissions(Map<Integer, Long> indexes) {
         if (!(entry.operation() instanceof Operation.Admit admit)) {
             return this;
         }
-        Map<Integer, Long> next = new HashMap<>(indexes);
-        admit.servers().forEach(server -> next.put(server, entry.index()));
+        Map<Integer, Position> next = new HashMap<>(entries);
+        admit.servers().forEach(server -> next.put(server, entry.position()));
         return new Admissions(next);
     }
 
     public void write(ByteWriter out) {
-        out.writeVarint(indexes.size());
-        new TreeMap<>(indexes)
-                .forEach((server, index) -> out.writeVarint(server).writeVarint(index));
+        out.writeVarint(entries.size());
+        new TreeMap<>(entries).forEach((server, entry) -> entry.write(out.writeVarint(server)));
     }
 
     public static Admissions read(ByteReader in) {
-        Map<Integer, Long> indexes = new HashMap<>();
+        Map<Integer, Position> entries = new HashMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            indexes.put(in.readInt(), Position.readIndex(in));
+            entries.put(in.readInt(), Position.read(in));
         }
-        return new Admissions(indexes);
+        return new Admissions(entries);
     }
 }

@@ -20,6 +20,10 @@ public record Position(int term, long index) implements Comparable<Position> {
         return compareTo(other) < 0;
     }
 
+    public Position max(Position other) {
+        return isBefore(other) ? other : this;
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(term).writeVarint(index);
     }

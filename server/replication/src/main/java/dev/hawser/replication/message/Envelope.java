@@ -11,16 +11,9 @@ import java.util.List;
  * A message with what its sender was when it made it.
  *
  * @param incarnation a random number that the replica drew when it started
- * @param admittedIndex the entry that admitted this incarnation, or {@link #REJOINING}, or {@link #FORCED}
  * @param incomplete whether it knows that it lacks data, because it dropped damaged data or started with an empty disk
  */
-public record Envelope(int term, long incarnation, long admittedIndex, boolean incomplete, Message message) {
-    /** The replica may have forgotten what it promised before it started. */
-    public static final long REJOINING = 0;
-
-    /** No entry has admitted the replica yet, but it counts on an operator's order. */
-    public static final long FORCED = 1L << 60;
-
+public record Envelope(int term, long incarnation, Credential credential, boolean incomplete, Message message) {
     private static final int MAX_TERM = 1 << 30;
 
     private enum Kind {
@@ -46,16 +39,17 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
     }
 
     public boolean rejoining() {
-        return admittedIndex == REJOINING;
+        return credential.kind() == Credential.Kind.REJOINING;
     }
 
     public boolean admitted() {
-        return admittedIndex != REJOINING && admittedIndex != FORCED;
+        return credential.kind() == Credential.Kind.ADMITTED;
     }
 
     public byte[] encode() {
         var out = new ByteWriter(64 + bulkBytes());
-        out.writeVarint(term).writeLong(incarnation).writeVarint(admittedIndex).writeBoolean(incomplete);
+        credential.write(out.writeVarint(term).writeLong(incarnation));
+        out.writeBoolean(incomplete);
         if (message instanceof Message.Append append) {
             append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
             Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
@@ -87,7 +81,7 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
         } else if (message instanceof Message.Inquiry) {
             out.writeEnum(Kind.INQUIRY);
         } else if (message instanceof Message.Holding holding) {
-            out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()).writeBoolean(holding.hasLog());
+            holding.last().write(out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()));
         } else if (message instanceof Message.Abstention abstention) {
             out.writeEnum(Kind.ABSTENTION).writeLong(abstention.round());
         } else if (message instanceof Message.Compare compare) {
@@ -127,8 +121,7 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
     public static Envelope decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int term = readTerm(in);
-        var envelope =
-                new Envelope(term, in.readLong(), Position.readIndex(in), in.readBoolean(), readMessage(in, term));
+        var envelope = new Envelope(term, in.readLong(), Credential.read(in), in.readBoolean(), readMessage(in, term));
         in.expectEnd();
         return envelope;
     }
@@ -147,7 +140,7 @@ public record Envelope(int term, long incarnation, long admittedIndex, boolean i
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
             case INQUIRY -> new Message.Inquiry();
-            case HOLDING -> new Message.Holding(in.readBoolean(), in.readBoolean());
+            case HOLDING -> new Message.Holding(in.readBoolean(), Position.read(in));
             case ABSTENTION -> new Message.Abstention(in.readLong());
             case COMPARE -> new Message.Compare(Position.read(in));
             case COMPARED -> new Message.Compared(Position.read(in), in.readBoolean());

@@ -60,7 +60,7 @@ public sealed interface Message {
     record Inquiry() implements Message {}
 
     /** Answers an {@link Inquiry}, also while the replica is still reading its checkpoint. */
-    record Holding(boolean isStarting, boolean hasLog) implements Message {}
+    record Holding(boolean isStarting, Position last) implements Message {}
 
     /** Asks, for a replica that has left, whether the group still has the last entry that it knows to be committed. */
     record Compare(Position committed) implements Message {}

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.message.Credential;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.wal.GroupLog;
@@ -27,9 +28,9 @@ final class Context {
     final GuardedDisk disk;
 
     private final Map<Integer, Claim> claims = new TreeMap<>();
-    private Admissions admissionsAtForce = Admissions.NONE;
+
     private long incarnation;
-    private long admittedIndex = Envelope.REJOINING;
+    private Credential credential = Credential.REJOINING;
     private @Nullable Position directorysFloor;
     private boolean acceptsLoss;
     private boolean foundedAnew;
@@ -42,7 +43,7 @@ final class Context {
     private boolean stopped;
 
     /** An entry that is admitting a run, which does not know that yet. */
-    private record Claim(long incarnation, long admittedIndex) {}
+    private record Claim(long incarnation, Position entry) {}
 
     Context(int group, ReplicationSettings settings, Loop loop, Mesh mesh, GroupLog log, GuardedDisk disk) {
         this.group = group;
@@ -58,12 +59,12 @@ final class Context {
 
     /** Tells whether the replica may have forgotten votes and entries, as any that has just started may. */
     boolean isRejoining() {
-        return admittedIndex == Envelope.REJOINING;
+        return credential.kind() == Credential.Kind.REJOINING;
     }
 
     /** Tells whether it votes only on an operator's order. That ends when its group admits it. */
     boolean isForced() {
-        return admittedIndex == Envelope.FORCED;
+        return credential.kind() == Credential.Kind.FORCED;
     }
 
     boolean isAdmitted() {
@@ -76,47 +77,36 @@ final class Context {
 
     /** Tells whether these admissions have a later run of this server than this one. */
     boolean isReplacedIn(Admissions admissions) {
-        return !isRejoining() && admissions.isReplaced(self, admittedIndex);
+        return isAdmitted() && admissions.isReplaced(self, credential.since());
     }
 
     /** Becomes a new incarnation, as after a restart: it knows nothing of what its replacement has promised. */
     void startOver() {
         startedOver = true;
         incarnation = loop.random().nextLong();
-        admittedIndex = Envelope.REJOINING;
-    }
-
-    /**
-     * Notes an operator's order, which goes to all running replicas. No entry has admitted a forced run, so it counts here
-     * only until the log admits another run of its server. It cannot judge that itself, as it may have been frozen.
-     */
-    void trustForcedRuns(Admissions admissions) {
-        admissionsAtForce = admissions;
-        claims.clear();
+        credential = Credential.REJOINING;
     }
 
     /** Notes that the last of a server's admissions is about this run. */
     void noteCurrent(int server, long incarnation, Admissions admissions) {
-        claims.put(server, new Claim(incarnation, admissions.indexOf(server)));
+        claims.put(server, new Claim(incarnation, admissions.lastOf(server)));
     }
 
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
     boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
-        boolean replaced = !envelope.rejoining() && admissions.isReplaced(from, admittedIndexOf(from, envelope));
+        boolean replaced = !envelope.rejoining() && admissions.isReplaced(from, countsSince(from, envelope));
         if (replaced) {
             send(from, new Message.Replaced(envelope.incarnation()));
         }
         return replaced;
     }
 
-    private long admittedIndexOf(int from, Envelope envelope) {
-        if (envelope.admitted()) {
-            return envelope.admittedIndex();
-        }
+    private Position countsSince(int from, Envelope envelope) {
+        Position since = envelope.credential().since();
         Claim claim = claims.get(from);
-        return claim != null && claim.incarnation() == envelope.incarnation()
-                ? claim.admittedIndex()
-                : admissionsAtForce.indexOf(from);
+        return !envelope.admitted() && claim != null && claim.incarnation() == envelope.incarnation()
+                ? since.max(claim.entry())
+                : since;
     }
 
     void learnFloor(Position floor) {
@@ -151,9 +141,9 @@ final class Context {
     }
 
     /** Lets the replica vote, now that it holds all that it may have lost. The caller repeats it until it is admitted. */
-    void readmit(long index) {
+    void readmit(Position entry) {
         if (!completing && !log.isIncomplete()) {
-            admittedIndex = index;
+            credential = Credential.admittedBy(entry);
             acceptsLoss = false;
         } else {
             complete();
@@ -196,13 +186,17 @@ final class Context {
      */
     void countAsFounder() {
         if (isRejoining() && !startedOver && !log.isIncomplete() && log.state().term() == 0) {
-            admittedIndex = Admissions.FOUNDER;
+            credential = Credential.FOUNDER;
         }
     }
 
-    void force() {
-        if (isRejoining()) {
-            admittedIndex = Envelope.FORCED;
+    /**
+     * No entry has admitted a forced run, so it counts until a log admits another run of its server beyond where all logs ended when the
+     * order was given. It cannot judge that itself, as it may have been frozen.
+     */
+    void force(Position furthest) {
+        if (!isAdmitted()) {
+            credential = Credential.forcedAt(furthest);
         }
     }
 
@@ -267,9 +261,9 @@ final class Context {
     Consumer<Message> sender(int to) {
         int term = log.state().term();
         long run = incarnation;
-        long admitted = admittedIndex;
+        Credential shown = credential;
         boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
-        return message -> mesh.send(mailbox, new Envelope(term, run, admitted, incomplete, message).encode());
+        return message -> mesh.send(mailbox, new Envelope(term, run, shown, incomplete, message).encode());
     }
 }

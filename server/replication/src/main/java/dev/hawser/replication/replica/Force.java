@@ -7,6 +7,8 @@ import dev.hawser.replication.message.Message;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An operator's order to vote without proof, until the replica may follow it. If the replicas voted at once, damaged or
@@ -15,6 +17,8 @@ import java.util.TreeSet;
  * still reading its checkpoint.
  */
 final class Force {
+    private static final Logger LOG = LoggerFactory.getLogger(Force.class);
+
     /** How many election timeouts a replica that lacks data waits for the others. One that does not waits for one. */
     private static final int INCOMPLETE_TIMEOUTS = 10;
 
@@ -25,6 +29,7 @@ final class Force {
     private static final int SKIPPED_TERMS = 20_000;
 
     private final Context context;
+    private Position floor = Position.START;
     private List<Integer> wanted = List.of();
     private List<Integer> holders = List.of();
 
@@ -34,7 +39,10 @@ final class Force {
     private boolean ordered;
     private boolean lacksData;
     private long quietSinceMicros;
-    private boolean hasSeenALog;
+    private Position furthest = Position.START;
+
+    /** The end of the best log of which another replica has told since the order. */
+    private Position bestSeen = Position.START;
 
     Force(Context context) {
         this.context = context;
@@ -45,27 +53,29 @@ final class Force {
         return later.term() - earlier.term() >= Replica.TELLING_TERMS;
     }
 
-    void learn(List<Integer> wanted, List<Integer> holders) {
+    void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
         if (this.holders.isEmpty()) {
             // These have not been asked yet.
             quietSinceMicros = context.listenedMicros();
         }
+        this.floor = floor;
         this.wanted = wanted;
         this.holders = holders;
     }
 
     /** Takes the order. Repeating it makes the wait neither shorter nor longer. */
-    void order() {
+    void order(Position furthest) {
+        this.furthest = furthest;
         if (!ordered) {
             ordered = true;
             lacksData = false;
-            hasSeenALog = false;
+            bestSeen = Position.START;
             quietSinceMicros = context.listenedMicros();
         }
     }
 
     void onAnswer(Message.Holding holding) {
-        hasSeenALog |= holding.hasLog();
+        bestSeen = bestSeen.max(holding.last());
         if (holding.isStarting()) {
             quietSinceMicros = context.listenedMicros();
         }
@@ -119,7 +129,7 @@ final class Force {
         lacksData |= context.log.isIncomplete();
         if (!context.acceptsLoss()) {
             passed.clear();
-            skipTerms(participant, 0);
+            skipTerms(participant, furthest.term());
         }
         context.acceptLoss();
         Set<Integer> others = new TreeSet<>(holders);
@@ -131,11 +141,33 @@ final class Force {
         if (quietMicros < (lacksData || isEmpty ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
             return List.of();
         }
-        context.force();
-        // An empty replica keeps the order until the directory, which may be stopped too, has said who should vote.
-        ordered = isEmpty && wanted.isEmpty();
-        return isEmpty && !hasSeenALog && !Set.copyOf(wanted).equals(Set.copyOf(participant.voters()))
+        context.force(furthest);
+        if (!isEmpty && areVotersGone(participant) && !participant.last().isBefore(bestSeen)) {
+            replaceVoters(participant);
+        }
+        // The replica keeps the order until the directory, which may be stopped too, has said who should vote.
+        ordered = wanted.isEmpty();
+        return isEmpty
+                        && bestSeen.equals(Position.START)
+                        && !Set.copyOf(wanted).equals(Set.copyOf(participant.voters()))
                 ? wanted
                 : List.of();
+    }
+
+    /** The directory's word on the holders counts only against a log that is older than its floor, as it may be the older one itself. */
+    private boolean areVotersGone(Participant participant) {
+        List<Integer> voters = participant.voters();
+        return participant.last().isBefore(floor)
+                && holders.contains(context.self)
+                && 2 * voters.stream().filter(holders::contains).count() <= voters.size();
+    }
+
+    /** Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter in common. */
+    private void replaceVoters(Participant participant) {
+        Set<Integer> voters = new TreeSet<>(wanted);
+        voters.add(context.self);
+        LOG.warn(
+                "Most voters in the best log of group {} are gone. It goes on with servers {}.", context.group, voters);
+        participant.replaceVoters(List.copyOf(voters), context.loop.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS));
     }
 }

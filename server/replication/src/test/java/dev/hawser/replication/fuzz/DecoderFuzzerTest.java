@@ -9,6 +9,7 @@ import dev.hawser.replication.log.Members;
 import dev.hawser.replication.log.Operation;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Terms;
+import dev.hawser.replication.message.Credential;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.Arrays;
@@ -45,7 +46,7 @@ class DecoderFuzzerTest {
                 new Message.Replaced(-7),
                 new Message.Abstention(-5),
                 new Message.Inquiry(),
-                new Message.Holding(true, false),
+                new Message.Holding(true, POSITION),
                 new Message.Compare(POSITION),
                 new Message.Compared(POSITION, true),
                 new Message.Offer(
@@ -53,7 +54,7 @@ class DecoderFuzzerTest {
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
                 new Message.Spoiled(9))) {
-            var envelope = new Envelope(3, -7, 5, false, message);
+            var envelope = new Envelope(3, -7, Credential.admittedBy(POSITION), false, message);
             assertThat(Envelope.decode(envelope.encode()))
                     .usingRecursiveComparison()
                     .isEqualTo(envelope);
@@ -74,7 +75,7 @@ class DecoderFuzzerTest {
     void checkpointsAreDecodedOrRefused() {
         var header = new ByteWriter().writeString("hawser checkpoint").writeRaw(new byte[] {1, 0, 2, 9, 0});
         MEMBERS.write(header);
-        new Admissions(Map.of(2, 7L)).write(header);
+        new Admissions(Map.of(2, POSITION)).write(header);
         Terms.NONE.after(POSITION).write(header);
 
         fuzz(DecoderFuzzer.CHECKPOINT_HEADER, header.toArray());

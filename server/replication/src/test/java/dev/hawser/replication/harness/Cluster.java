@@ -169,6 +169,23 @@ public final class Cluster {
                         .orElse(false));
     }
 
+    /** Surveys the running replicas, as an operator's order does, and then gives the order to these. */
+    public void force(int group, List<Node> ordered) {
+        Position furthest = nodes.stream()
+                .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
+                .map(node -> node.replica(group).last())
+                .reduce(Position.START, Position::max);
+        ordered.forEach(node -> node.replica(group).forceRejoin(furthest));
+    }
+
+    public void force(int... servers) {
+        force(0, IntStream.of(servers).mapToObj(this::node).toList());
+    }
+
+    public void forceAll() {
+        force(0, nodes);
+    }
+
     public boolean hasCaughtUp(Node node, int group) {
         ReplicaStatus.Role role = node.replica(group).status().role();
         return node.isUp()

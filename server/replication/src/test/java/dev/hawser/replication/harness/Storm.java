@@ -165,9 +165,11 @@ public final class Storm {
 
     private void force() {
         int group = random.nextInt(cluster.groups());
-        cluster.nodes().stream()
-                .filter(node -> node.isUp() && !forgetful.contains(node.id()) && random.nextInt(4) > 0)
-                .forEach(node -> node.replica(group).forceRejoin());
+        cluster.force(
+                group,
+                cluster.nodes().stream()
+                        .filter(node -> node.isUp() && !forgetful.contains(node.id()) && random.nextInt(4) > 0)
+                        .toList());
     }
 
     private void troubleWithTwin() {

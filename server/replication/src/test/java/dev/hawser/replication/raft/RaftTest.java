@@ -71,8 +71,7 @@ class RaftTest {
         cluster.commit(5);
         cluster.runMillis(3_000);
         cluster.node(3).restart();
-        cluster.node(2).replica().forceRejoin();
-        cluster.node(3).replica().forceRejoin();
+        cluster.force(2, 3);
         cluster.node(1).crash();
         cluster.network().heal();
 
@@ -138,8 +137,7 @@ class RaftTest {
         cluster.runMillis(20);
         cluster.node(2).crash();
         cluster.node(3).start();
-        cluster.node(1).replica().forceRejoin();
-        cluster.node(3).replica().forceRejoin();
+        cluster.force(1, 3);
 
         cluster.commit(1);
     }

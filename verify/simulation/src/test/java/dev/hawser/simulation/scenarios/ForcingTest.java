@@ -3,13 +3,17 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A force can lose commits, so it strikes only what the operator was looking at. */
@@ -31,10 +35,7 @@ class ForcingTest {
 
     @Test
     void aForceThatIsHeldUpForLongIsIgnored() {
-        story.cluster.stores().forEach(SimulatedServer::cutPower);
-        story.cluster.server(2).start();
-        story.cluster.server(3).start();
-        story.passMillis(5_000);
+        restartTwoOfThree();
         List<Runnable> held = new ArrayList<>();
         Runnable stopHolding = story.cluster.meshes().tap((from, to, parcel) -> {
             if (to.kind() == Mailbox.Kind.SERVER && isForce(parcel)) {
@@ -43,13 +44,7 @@ class ForcingTest {
             }
             return true;
         });
-        story.gateway()
-                .catalog()
-                .admin(
-                        "force-rejoin",
-                        "{}",
-                        story.gateway().process().newLoop("operator", 40),
-                        Answer.of(done -> {}, problem -> {}));
+        var unused = force();
         story.passMillis(20_000);
         stopHolding.run();
         assertThat(held).isNotEmpty();
@@ -59,6 +54,76 @@ class ForcingTest {
 
         assertThat(operator.replica(story.cluster.server(2), 1).orElseThrow().leader())
                 .isZero();
+    }
+
+    @Test
+    void anOrderThatIsLostAtFirstIsRepeated() {
+        restartTwoOfThree();
+        Runnable hear = loseOrdersTo(3);
+
+        var reply = force();
+        story.passMillis(1_000);
+        hear.run();
+
+        assertThat(story.await(reply)).doesNotContain("not confirmed");
+        story.passMillis(10_000);
+        assertThat(operator.status().groups()).allMatch(group -> group.leader() != 0);
+    }
+
+    @Test
+    void theOperatorHearsOfAServerThatTheOrderNeverReached() {
+        restartTwoOfThree();
+        loseOrdersTo(3);
+
+        assertThat(story.await(force())).contains("servers [3] have not confirmed");
+    }
+
+    /** Otherwise a replica from the history that was given up could pass for the better one, or for one that has missed no force. */
+    @Test
+    void eachForceGoesOnFarBeyondTheLastThoughNoLogIsLeft() {
+        List<Integer> terms = List.of(0, 0);
+        for (int force = 0; force < 4; force++) {
+            for (SimulatedServer store : story.cluster.stores()) {
+                store.swapDisk(new SimulatedDisk(new Dice(force)));
+            }
+            story.cluster.stores().forEach(SimulatedServer::start);
+            story.passMillis(3_000);
+            story.await(force());
+            story.passMillis(12_000);
+
+            List<Integer> before = terms;
+            terms = new Operator(story, story.cluster.connect(List.of()))
+                    .status().groups().stream().map(group -> group.term()).toList();
+            assertThat(terms.get(0)).isGreaterThan(before.get(0) + Replica.TELLING_TERMS);
+            assertThat(terms.get(1)).isGreaterThan(before.get(1) + Replica.TELLING_TERMS);
+        }
+    }
+
+    /** A gateway takes no process while it hears no group, so the order goes straight to it. */
+    private CompletableFuture<String> force() {
+        var result = new CompletableFuture<String>();
+        story.gateway()
+                .catalog()
+                .admin(
+                        "force-rejoin",
+                        "{}",
+                        story.gateway().process().newLoop("operator", 40),
+                        Answer.of(result::complete, problem -> result.complete(problem.text())));
+        return result;
+    }
+
+    private void restartTwoOfThree() {
+        story.cluster.stores().forEach(SimulatedServer::cutPower);
+        story.cluster.server(2).start();
+        story.cluster.server(3).start();
+        story.passMillis(5_000);
+    }
+
+    private Runnable loseOrdersTo(int server) {
+        return story.cluster
+                .meshes()
+                .tap((from, to, parcel) ->
+                        to.server() != server || to.kind() != Mailbox.Kind.SERVER || !isForce(parcel));
     }
 
     private static boolean isForce(byte[] parcel) {

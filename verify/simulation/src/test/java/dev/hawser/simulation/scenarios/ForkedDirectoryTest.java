@@ -22,12 +22,10 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
-import dev.hawser.simulation.world.Violation;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A directory that goes on without some of its versions has two histories. They must never mix. */
 class ForkedDirectoryTest {
@@ -192,19 +190,9 @@ class ForkedDirectoryTest {
         assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
     }
 
+    /** One replica has run on, but has missed the last versions. It misses the order too. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-force-that-misses-a-replica.md", withExceptions = Violation.class)
     void aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins() {
-        assertAForceCountsAfterMissingAReplica(false);
-    }
-
-    @Test
-    void aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins() {
-        assertAForceCountsAfterMissingAReplica(true);
-    }
-
-    /** One replica has run on, but has missed the last versions. It misses the first order too. */
-    private void assertAForceCountsAfterMissingAReplica(boolean repeatsTheOrder) {
         SimulatedServer gateway = cluster.gateways().get(0);
         SimulatedServer other = addServer(false);
         List<SimulatedDisk> copies = copyDisks(cluster.servers());
@@ -224,9 +212,7 @@ class ForkedDirectoryTest {
         force(other);
         passSeconds(5);
         hear.run();
-        if (repeatsTheOrder) {
-            force(other);
-        }
+
         put(other, "payroll", "salary");
 
         gateway.start();

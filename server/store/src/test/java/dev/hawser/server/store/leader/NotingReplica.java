@@ -24,7 +24,12 @@ final class NotingReplica implements Replica {
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {}
 
     @Override
-    public void forceRejoin() {}
+    public void forceRejoin(Position furthest) {}
+
+    @Override
+    public Position last() {
+        return Position.START;
+    }
 
     @Override
     public void voteAsFounder() {}
