@@ -6,6 +6,7 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,6 +17,24 @@ class CopiesForABackupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyTheCopiesOfApplicationsMakeTheClusterFull(boolean forAnOperator) {
+        load();
+        SimulatedClient reader = forAnOperator ? story.cluster.newOperatorsTool() : story.cluster.newClient(0);
+        story.await(reader.open(List.of("share0")));
+
+        assertThat(addData()).isInstanceOf(forAnOperator ? Outcome.Committed.class : Outcome.Refused.class);
+    }
+
+    @Test
+    void aCopyThatAnApplicationHasClosedAgainIsTheBackupsAlone() {
+        load();
+        story.await(story.cluster.newOperatorsTool().open(List.of("share0")));
+
+        story.connect("share0").close("share0");
+
+        assertThat(addData()).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private void load() {
         SimulatedClient loader = story.connect("share0");
         SharedMap<Integer, String> files = loader.share("share0").map("files", Integer.class, String.class);
         for (int file = 0; file < 24; file++) {
@@ -27,15 +46,14 @@ class CopiesForABackupTest {
         story.gateway().kill();
         story.gateway().start();
         story.cluster.awaitReady();
+    }
 
-        SimulatedClient reader = forAnOperator ? story.cluster.newOperatorsTool() : story.cluster.newClient(0);
-        story.await(reader.open(List.of("share0")));
+    private Outcome<?> addData() {
         SimulatedClient writer = story.connect("share1");
         story.passMillis(2_000);
 
-        Outcome<?> outcome = story.await(writer.hawser()
+        return story.await(writer.hawser()
                 .runAsync(
                         tx -> writer.share("share1").map("slots", String.class).put(tx, "A-12", "MSKU1")));
-        assertThat(outcome).isInstanceOf(forAnOperator ? Outcome.Committed.class : Outcome.Refused.class);
     }
 }

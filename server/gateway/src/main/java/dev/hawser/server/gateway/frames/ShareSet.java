@@ -36,7 +36,7 @@ final class ShareSet {
             return false;
         }
         byId.remove(id);
-        add(new OpenShare(share.entry(), share.tap().latest(), share.writable()));
+        add(new OpenShare(share.entry(), share.tap().latest(), share.writable(), share.forAnOperator()));
         return true;
     }
 
@@ -70,7 +70,7 @@ final class ShareSet {
     /** Changes the rights, and keeps the holds. */
     void allowWriting(Predicate<String> writable) {
         byId.replaceAll((id, share) -> new OpenShare(
-                share.entry(), share.tap(), writable.test(share.entry().name())));
+                share.entry(), share.tap(), writable.test(share.entry().name()), share.forAnOperator()));
         shares = null;
     }
 
@@ -78,7 +78,7 @@ final class ShareSet {
         shares = null;
         groups = null;
         if (gone != null) {
-            gone.tap().release();
+            gone.release();
         }
     }
 

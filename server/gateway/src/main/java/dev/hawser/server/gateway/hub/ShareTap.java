@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public final class ShareTap {
     private final int move;
     private final long sealTime;
     private final AtomicInteger holders;
-    private final AtomicBoolean usedByApplications;
+    private final AtomicInteger applications;
     private volatile @Nullable ShareTap successor;
 
     /** The group that the share has left, until there is a window. The share may have yet to come from there. */
@@ -33,7 +32,7 @@ public final class ShareTap {
     private volatile boolean lacksRoom;
 
     ShareTap(int share, GroupProgress progress, int move) {
-        this(share, progress, move, 0, new AtomicInteger(), new AtomicBoolean());
+        this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger());
     }
 
     private ShareTap(
@@ -42,8 +41,8 @@ public final class ShareTap {
             int move,
             long sealTime,
             AtomicInteger holders,
-            AtomicBoolean usedByApplications) {
-        this.usedByApplications = usedByApplications;
+            AtomicInteger applications) {
+        this.applications = applications;
         this.share = share;
         this.progress = progress;
         this.move = move;
@@ -54,7 +53,7 @@ public final class ShareTap {
     /** Ends this tap, and returns its successor. It must be called before the old group's closed time passes the seal. */
     ShareTap moveTo(GroupProgress group, int nextMove, long nextSealTime) {
         publish(null);
-        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, usedByApplications);
+        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, applications);
         next.source = progress;
         successor = next;
         return next;
@@ -151,13 +150,13 @@ public final class ShareTap {
         holders.incrementAndGet();
     }
 
-    /** Notes that a session holds it which is not an operator's. */
-    public void onUsedByApplication() {
-        usedByApplications.set(true);
+    /** Counts a hold by a session that is not an operator's, or with -1 its end. */
+    public void countApplications(int change) {
+        applications.addAndGet(change);
     }
 
-    boolean wasUsedByApplications() {
-        return usedByApplications.get();
+    boolean isHeldByApplications() {
+        return applications.get() > 0;
     }
 
     boolean isHeld() {

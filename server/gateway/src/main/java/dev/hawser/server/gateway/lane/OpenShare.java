@@ -6,7 +6,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
 
 /** A share that a session holds, with the session's right to it. */
-public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable) {
+public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator) {
     public int id() {
         return entry.id();
     }
@@ -19,6 +19,14 @@ public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable) {
     /** Returns what tells the process of that group. */
     public ToProcess.Moved placement() {
         return new ToProcess.Moved(id(), group());
+    }
+
+    /** Ends the session's hold. */
+    public void release() {
+        if (!forAnOperator) {
+            tap.countApplications(-1);
+        }
+        tap.release();
     }
 
     /** Says that its copy does not fit. Room may come free, and another gateway may have some. */

@@ -74,9 +74,9 @@ record Services(
         for (ShareEntry share : shares) {
             ShareTap tap = routes.hub().hold(share);
             if (!forAnOperator) {
-                tap.onUsedByApplication();
+                tap.countApplications(1);
             }
-            held.add(new OpenShare(share, tap, identity.may(Right.WRITE, share.name())));
+            held.add(new OpenShare(share, tap, identity.may(Right.WRITE, share.name()), forAnOperator));
         }
         return held;
     }
