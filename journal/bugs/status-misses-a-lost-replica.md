@@ -11,3 +11,5 @@ Reports: H6. Harm: wrong answer. State: fixed.
 **Cost.** The gateway of such a server is not ready, so no process is referred to it.
 
 **Test.** `DataFolderTest.aHolderThatRunsWithoutTheRoleOfAStoreIsNotReadyAndIsReported` and `aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported`, which failed before the fix. On real servers `status` now exits with 3, and the server is not ready.
+
+**Review.** A second person reran the case on real servers, and in the simulation cut one server's replicas off in five ways, also after a restart and with an empty disk. One went unreported: a replica of the directory, whose log is quiet, so that it never fell behind. `status` now says that a voter is far behind also if it hears no leader while its group has one, and its server is not ready. `CutOffReplicaTest` failed before.

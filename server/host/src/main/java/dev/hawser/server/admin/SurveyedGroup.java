@@ -26,10 +26,12 @@ final class SurveyedGroup {
 
     final GroupEntry entry;
     private final Map<Integer, ReplicaReport> byServer = new TreeMap<>();
+    private final Map<Integer, Survey.Reply> replies;
     private final int leader;
 
     SurveyedGroup(GroupEntry entry, Map<Integer, Survey.Reply> replies) {
         this.entry = entry;
+        this.replies = replies;
         replies.forEach((server, reply) -> reply.report().replicas().stream()
                 .filter(replica ->
                         replica.group() == entry.number() && entry.holders().contains(server))
@@ -88,7 +90,8 @@ final class SurveyedGroup {
 
     /**
      * Tells whether a voter on the server lacks what the leader knew to be committed seconds ago. A count of entries
-     * would not do, as a busy group commits many while the servers are being asked.
+     * would not do, as a busy group commits many while the servers are being asked. In a quiet group a voter that is cut off
+     * lacks nothing, so one counts too that hears no leader, if that is not just the moment of an election.
      */
     boolean isFarBehind(int server) {
         ReplicaReport replica = byServer.get(server);
@@ -97,7 +100,9 @@ final class SurveyedGroup {
                 && leading != null
                 && roleOf(server) != Role.LEARNER
                 && roleOf(server) != Role.STOPPED
-                && replica.status().appliedIndex() < leading.overdueIndex();
+                && (replica.status().appliedIndex() < leading.overdueIndex()
+                        || (replica.status().leader() == 0
+                                && !Objects.requireNonNull(replies.get(server)).report().ready()));
     }
 
     GroupStatus status(Shares shares) {
