@@ -11,3 +11,5 @@ Reports: L2. Harm: hang. State: fixed.
 **Cost.** In a burst of over 256 calls, the later ones pass through the loop before they run.
 
 **Test.** `BusyExecutorTest`, both of which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person offered about five times what two threads could run, for eight seconds on a real cluster, with a quarter of the calls on one key and a deadline of 2 s. Calls committed throughout and just afterwards. The latest ended 1.6 s after its deadline, as one that has been given to the executor waits for a thread first.

@@ -11,3 +11,5 @@ Reports: R10. Harm: crash. State: fixed.
 **Cost.** None.
 
 **Test.** `LostFilesTest.restartsDoNotFillTheDisk`, which is the first reproduction, and failed before the fix. In 80 starts of a real server, the folder now never passed 160 MB.
+
+**Review.** A second person restarted a server 80 times in the replication's harness: slowly, at once, and with the other two down, also with an entry that could not be committed. It never had more than 17 segments.

@@ -11,3 +11,5 @@ Reports: H5. Harm: hang. State: fixed.
 **Cost.** One more thread in each server.
 
 **Test.** `AilingDiskTest.aServerWhoseDiskHangsStillTellsTheStatus`, which is the first reproduction, and failed before the fix. On a real server whose fsync hangs, `status` and `drain` now answer.
+
+**Review.** A second person reran the case on real servers. `status` named the disk through that server and through another, and `drain` answered. Nothing else was tried.

@@ -11,3 +11,5 @@ Reports: B5. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `OperatorTest.aStatusFromBeforeTheOrderIsNotTakenForItsEnd`, which fails without the comparison.
+
+**Review.** A second person ordered 40 moves at one gateway, and asked for the status at another that heard of the directory late. 29 statuses lacked a move that had not ended, and each had a lower version than the order's answer. None with a sufficient version was wrong.

@@ -11,3 +11,5 @@ Reports: C13. Harm: crash. State: fixed.
 **Cost.** After a restore, a process one of whose addresses stays dead is `DISCONNECTED`, and not `CLOSED`. Its refusals say what the others answer.
 
 **Test.** `ConnectionTest.oneAddressThatLeadsToAnotherClusterIsPassedOver`, which failed before the fix. The first reproduction no longer shows it. The older test that demanded the close now has both addresses say so.
+
+**Review.** A second person gave eight processes the addresses of two real clusters, and crashed and restarted each cluster twice. Every process went on committing in the cluster that it had first joined, and none was closed.

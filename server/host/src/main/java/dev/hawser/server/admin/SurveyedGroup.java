@@ -102,7 +102,9 @@ final class SurveyedGroup {
                 && roleOf(server) != Role.STOPPED
                 && (replica.status().appliedIndex() < leading.overdueIndex()
                         || (replica.status().leader() == 0
-                                && !Objects.requireNonNull(replies.get(server)).report().ready()));
+                                && !Objects.requireNonNull(replies.get(server))
+                                        .report()
+                                        .ready()));
     }
 
     GroupStatus status(Shares shares) {
