@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,7 +52,7 @@ public record Placement(
                 addresses.put(server.path("id").asInt(), server.path("address").asText());
             }
         }
-        Map<String, Integer> groupOf = groupsByName(hawser, workload.prefix());
+        Map<String, Integer> groupOf = groupsByName(workload.prefix(), arguments -> ask(hawser, "shares", arguments));
         List<Integer> groups = workload.shares().stream()
                 .map(share -> Objects.requireNonNull(groupOf.get(share), share))
                 .toList();
@@ -74,12 +75,18 @@ public record Placement(
         }
     }
 
-    private static Map<String, Integer> groupsByName(Hawser hawser, String prefix) {
-        JsonNode listing = ask(hawser, "shares", Json.write(Map.of("prefix", prefix)));
+    /** Reads the listing a page at a time, until one is empty. */
+    static Map<String, Integer> groupsByName(String prefix, Function<String, JsonNode> askForPage) {
         Map<String, Integer> groups = new HashMap<>();
-        for (JsonNode share : listing.path("shares")) {
-            groups.put(share.path("name").asText(), share.path("group").asInt());
-        }
+        Map<String, String> arguments = new HashMap<>(Map.of("prefix", prefix));
+        JsonNode page;
+        do {
+            page = askForPage.apply(Json.write(arguments)).path("shares");
+            for (JsonNode share : page) {
+                groups.put(share.path("name").asText(), share.path("group").asInt());
+                arguments.put("share", share.path("name").asText());
+            }
+        } while (!page.isEmpty());
         return groups;
     }
 

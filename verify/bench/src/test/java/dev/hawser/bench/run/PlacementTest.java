@@ -3,12 +3,27 @@ package dev.hawser.bench.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.plan.Plan.Fault;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
+    @Test
+    void everyPageOfTheSharesIsRead() {
+        Map<String, String> pageAfter =
+                Map.of("", "{\"name\":\"a\",\"group\":1}", "a", "{\"name\":\"b\",\"group\":2}", "b", "");
+
+        Map<String, Integer> groups = Placement.groupsByName("", arguments -> {
+            String last = Json.read(arguments, JsonNode.class).path("share").asText();
+            return Json.read("{\"shares\":[" + pageAfter.get(last) + "]}", JsonNode.class);
+        });
+
+        assertThat(groups).isEqualTo(Map.of("a", 1, "b", 2));
+    }
+
     @Test
     void theSlowServerLeadsAnotherGroupThanTheHotOne() {
         var placement = withHotGroup(1, Map.of(1, List.of(2, 1, 3), 2, List.of(2, 3, 1), 3, List.of(3, 1, 2)));

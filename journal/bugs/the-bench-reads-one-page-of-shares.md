@@ -1,0 +1,13 @@
+# The bench reads only the first page of shares
+
+Reports: none. Harm: crash. State: fixed.
+
+**How it showed.** From reading. With over 50,000 shares, `hawser bench` would not find the groups of the rest, and would stop.
+
+**Cause.** The admin command `shares` now answers in pages, and `Placement` asked once.
+
+**Fix.** It asks until a page is empty.
+
+**Cost.** One more request.
+
+**Test.** `PlacementTest.everyPageOfTheSharesIsRead`.
