@@ -6,8 +6,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** It came with [eras](copies-go-on-with-a-lost-history.md). A shortcut that brings a new era before the main session does is given up, and its address was then rested for 2 to 4 s, as if it had failed.
 
-**Fix.** The Java client dials it again at its next tick. The TypeScript client still rests it, which costs only speed.
+**Fix.** Both clients dial it again at their next tick.
 
 **Cost.** None.
 
-**Test.** `StormByShortcutTest.theShortcutsFollowANewLeader`, which is unchanged, and failed before the fix.
+**Test.** `StormByShortcutTest.theShortcutsFollowANewLeader`, which is unchanged, and "a shortcut of another era is dialled again at the next tick" in `shortcuts.test.ts`. Both failed before the fix.

@@ -475,6 +475,17 @@ describe('two sessions and two histories', () => {
     expect(time()).toBe(100);
   });
 
+  test('a shortcut of another era is dialled again at the next tick', async () => {
+    const { gateway, leader } = await hotYard();
+    await gateway.say(wire.bookmark(7n, 90), berthThrough(110));
+    await leader.say(wire.bookmark(9n, 100));
+    expect(leader.isLinked).toBe(false);
+
+    await pass(300);
+
+    expect(leader.isLinked).toBe(true);
+  });
+
   test("a main session that enters another era unaware of a shortcut's bookmark is replaced", async () => {
     const { gateway, leader, time } = await hotYard();
     await gateway.say(wire.bookmark(7n, 90), berthThrough(110));

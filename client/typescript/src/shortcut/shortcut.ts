@@ -38,6 +38,7 @@ export interface Surroundings {
   askForExcerpt(): void;
   onAnswer(answer: ShortcutAnswer): void;
   onFailed(shortcut: Shortcut): void;
+  onOtherEra(shortcut: Shortcut): void;
 }
 
 /**
@@ -180,7 +181,7 @@ export class Shortcut {
       case 'pulse':
         return this.#onPulse(message);
       case 'bookmarks':
-        if (!around.connection.bookmarks.noteFromShortcut(message.bookmarks)) around.onFailed(this);
+        if (!around.connection.bookmarks.noteFromShortcut(message.bookmarks)) around.onOtherEra(this);
         return;
       case 'fragment':
         return this.#hold(message.data.length);

@@ -17,7 +17,7 @@ const REST_MS = 2000;
 /**
  * Where a process that contends for a hot object may open a second connection, to the server that leads the object's share:
  *
- * - `toAnyGateway`: to whichever address that server advertises.
+ * - `toAnyGateway`: to whichever address that server advertises. The main session, too, goes to other gateways if the given ones fail.
  * - `toGivenGateways`: only if that is one of the addresses that `connect` was given.
  * - `never`: nowhere. Nor does it ask for a turn on a hot object before it has lost on it.
  */
@@ -146,6 +146,12 @@ export class Shortcuts implements Surroundings {
 
   onFailed(shortcut: Shortcut): void {
     this.#rest(shortcut.gateway);
+    this.#close(shortcut);
+  }
+
+  /** That is usual just after an election, and no fault of the address. So it is dialled again at the next tick. */
+  onOtherEra(shortcut: Shortcut): void {
+    this.#restsUntilMs.set(shortcut.gateway, performance.now());
     this.#close(shortcut);
   }
 
