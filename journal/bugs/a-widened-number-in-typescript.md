@@ -7,6 +7,7 @@ Reports: C16. Harm: broken promise. State: partly fixed.
 **Cause.** TypeScript's types do not exist at run time, so a value is read as what is stored.
 
 **Fix.** `Decimal.valueOf` gives the number if it fits, and otherwise throws. It is still an object to `===` and `typeof`. Reading such decimals as numbers would break every program that declares a `Decimal`, so the rest needs types that are declared at run time.
+No fix is possible without those: the old program and the new one make the same call on the same bytes, and one needs a primitive where the other needs an object with `text`. Nor can the store tell them apart, as a widened 5 is stored like a decimal that was always one.
 
 **Cost.** Joining a `Decimal` to a string with `+` now gives the number's text. A template string still gives the decimal's.
 
