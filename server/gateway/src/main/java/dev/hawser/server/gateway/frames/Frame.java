@@ -12,6 +12,7 @@ import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,18 @@ final class Frame {
 
     boolean isEmpty() {
         return pieces.isEmpty() && unsent == null;
+    }
+
+    /** Leaves out what remains of a share that the process has closed. A section that has begun to leave in fragments is finished. */
+    void leaveOut(int share) {
+        Iterator<Turnover.Version> version = versions.iterator();
+        for (Iterator<Piece> piece = pieces.iterator(); piece.hasNext(); ) {
+            version.next();
+            if (piece.next().share() == share) {
+                piece.remove();
+                version.remove();
+            }
+        }
     }
 
     /** Tells whether it walks a base or folds entries, which costs far more than copying them. */

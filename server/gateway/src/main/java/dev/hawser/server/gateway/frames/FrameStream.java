@@ -111,6 +111,9 @@ public final class FrameStream {
     }
 
     public void closeShare(int id) {
+        if (open.get(id) != null) {
+            writer.leaveOut(id);
+        }
         open.remove(id);
         aside.remove(id);
         movedCopies.remove(id);

@@ -52,6 +52,12 @@ final class FrameWriter {
         }
     }
 
+    void leaveOut(int share) {
+        if (underWay != null) {
+            underWay.leaveOut(share);
+        }
+    }
+
     void abandon() {
         underWay = null;
     }

@@ -73,6 +73,11 @@ final class NetChangePiece implements Piece {
     }
 
     @Override
+    public int share() {
+        return share;
+    }
+
+    @Override
     public boolean isDone() {
         return done;
     }

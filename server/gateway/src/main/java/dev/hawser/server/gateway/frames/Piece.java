@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a frame holds of one share. It is encoded bit by bit, as the link takes it and the lane has time. */
 interface Piece {
+    int share();
+
     /**
      * Returns the next section, or null if the room's work has been used up without one.
      *

@@ -55,6 +55,11 @@ final class TailPiece implements Piece {
     }
 
     @Override
+    public int share() {
+        return share;
+    }
+
+    @Override
     public boolean isDone() {
         return netChange != null ? netChange.isDone() : rest.isEmpty();
     }
