@@ -1,15 +1,13 @@
 # A long list of shares costs a slow process its session
 
-Reports: K19. Harm: hang. State: open.
+Reports: K19. Harm: hang. State: fixed.
 
 **How it showed.** A list of 3,000 names needs 3.5 s on a link of 256 kbit/s. The process dropped its session five times, and failed at the deadline.
 
-**Cause.** The reply is one packet, and the client hears nothing of it until it is whole.
+**Cause.** The reply was one packet, and a client hears nothing of a packet until it is whole.
 
-**Fix.** Not tried yet. Large replies should go in fragments, as large objects do.
+**Fix.** A packet whose replies are long for its link leaves as `PacketPart`s, and both clients take each as a sign of life. That holds for any kind of reply. The parts all leave at once, so the order of messages is as it was. Verdicts and frames still wait behind them.
 
-**Cost.** None yet.
+**Cost.** A new message in the client's protocol, and one more copy of such packets at each end.
 
-**Test.** `SlowLinkLimitsTest.aLongListOfSharesIsNotTakenForSilence` is expected to fail.
-
-**For users.** On a slow link, a long list of shares or a large admin reply never arrives.
+**Test.** `SlowLinkLimitsTest.aLongListOfSharesIsNotTakenForSilence`, which is the first reproduction, and "a long list of shares is not taken for silence" in `slow-link.test.ts`. Both failed before the fix.

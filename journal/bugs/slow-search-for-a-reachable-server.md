@@ -1,15 +1,17 @@
 # A process waits for minutes beside a store that it can reach
 
-Reports: K9 P9. Harm: hang. State: open.
+Reports: K9 P9. Harm: hang. State: fixed.
 
 **How it showed.** Twenty gateways were cut from the stores. A process that could reach the stores made its first commit after 844 s.
 
-**Cause.** It asks one address at a time, at gaps that grow to a minute, and the stores come last.
+**Cause.** It asked one address at a time, at gaps that grew to a minute, and the stores came last. There were two more cases. A process without shares never asked at all. One whose gateways had all fallen silent waited 1.5 s for each in turn.
 
-**Fix.** Not tried yet. Asking all at once would have every process dial every gateway while a group is down. The gateway should name the gateways that it cannot hear, as only those can be better off.
+**Fix.** A gateway that cannot serve a session in full names the gateways that it does not hear (`OutOfTouch`). It reaches a leader by way of any that it does hear, so those are no better off. The process asks all the named ones, a tick apart, and again 2 to 4 s later.
+Asking every gateway would have all processes dial all servers while a group is down. Then the named ones are dead, and asking them loads nobody. The slow search stays, for a gateway that is at fault itself.
+After two silent dials in a row, a process with over five addresses asks five or six more beside four further dials in five. The fifth goes alone, for the sake of a slow link. Both clients do all this.
 
-**Cost.** None yet.
+**Cost.** A new message in the client's protocol. While a group is down, each of its processes dials the dead servers every few seconds. If welcomes take over 1.5 s at one gateway after another, a process sends up to seven hellos where it sent one.
 
-**Test.** `ReachableServerTest.whenTwentyGatewaysAreCutFromTheStoresAProcessSoonTriesAStore` is expected to fail.
+**What remains.** In a split, a process moves for the shares that it has open, and not for one that it is trying to open. A process that has never been welcomed knows only the addresses that it was given.
 
-**For users.** If all of a program's gateways are cut from the stores, it may take minutes to try a store that it can reach.
+**Test.** `ReachableServerTest`, `SplitInTwoTest`, and the last tests of `routes.test.ts`, which failed before the fix. `GatewaysInAnOutageTest.whenAllGatewaysAreCutFromTheStoresProcessesSoonFindTheStores` now allows 8 s, and not 120.

@@ -39,7 +39,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   #endConnecting: ((failure?: Error) => void) | undefined;
 
   constructor(urls: readonly string[], openSocket: SocketOpener, tokens: Tokens, shortcutPolicy: ShortcutPolicy) {
-    this.connection = new Connection(urls, openSocket, tokens, this);
+    this.connection = new Connection(urls, openSocket, tokens, this, shortcutPolicy === 'toAnyGateway');
     this.requests = new Requests(this.connection);
     this.openings = new Openings(this.connection, this.requests, this.views, () => this.#intake.tellMainSession());
     this.#intake = new Intake(
@@ -97,7 +97,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
         this.openings.onDownloading();
         return this.#intake.onMainPart(message);
       case 'frameEnd':
-        this.openings.onDownloadOver();
+        this.openings.onDownloaded();
         return this.#intake.onMainFrameEnd(message);
       case 'opened':
         this.#intake.onOpened();
@@ -124,6 +124,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'referral':
       case 'gateways':
       case 'fallbacks':
+      case 'outOfTouch':
+      case 'packetPart':
       case 'askReceipt':
       case 'turnIsNext':
         return;
@@ -150,7 +152,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   }
 
   onSessionLost(): void {
-    this.openings.onDownloadOver();
+    this.openings.onDownloadLost();
     this.#shortcuts.closeAll();
     this.#intake.onSessionLost();
   }

@@ -33,7 +33,7 @@ export interface ConnectOptions {
   readonly deadlineMs?: number;
   /** Opens a WebSocket in your own way, such as with a private certificate authority in Node. */
   readonly openSocket?: SocketOpener;
-  /** Where a second connection may go, for a hot object. The default is `toAnyGateway` in Node, and `toGivenGateways` in a browser. */
+  /** Where a second connection may go, for a hot object, and whether gateways that were not given are tried when the given ones fail. The default is `toAnyGateway` in Node, and `toGivenGateways` in a browser. */
   readonly shortcuts?: ShortcutPolicy;
 }
 

@@ -5,11 +5,14 @@ import type { Tokens } from '../src/connection/tokens.js';
 import { Writer } from '../src/kernel/writer.js';
 
 const HOSTS = ['a:1', 'b:1', 'c:1', 'd:1', 'e:1', 'f:1'];
+const TWENTY = Array.from({ length: 20 }, (_, i) => `gateway-${i}:1`);
+const STORES = ['store-1:1', 'store-2:1', 'store-3:1'];
 const [HELLO, SHORTCUT_HELLO, LEAVE, STAY] = [1, 13, 16, 17];
-const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS] = [15, 18, 19, 30];
+const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS, OUT_OF_TOUCH] = [15, 18, 19, 30, 61];
 const TRY_ELSEWHERE = 9;
 
 interface Link {
+  url: string;
   host: string;
   isOpen: boolean;
   packets: Uint8Array[];
@@ -17,13 +20,14 @@ interface Link {
 }
 
 /** Gateways that welcome, and answer each later packet with a pulse, for a process that holds share 1 and maybe more. */
-async function start(hosts = HOSTS, shares = [1]) {
+async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   vi.useFakeTimers();
   const links: Link[] = [];
   const [frozen, refusing, lacking] = [new Set<string>(), new Set<string>(), new Set<string>()];
   const openSocket = (url: string): Socket => {
     const listeners = new Map<string, (event: { data: unknown }) => void>();
     const link: Link = {
+      url,
       host: new URL(url).host,
       isOpen: true,
       packets: [],
@@ -59,7 +63,7 @@ async function start(hosts = HOSTS, shares = [1]) {
     onHistoryLost() {},
     onTick() {},
   };
-  const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener);
+  const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener, learnsGateways);
   onTestFinished(() => {
     connection.close('done');
     vi.useRealTimers();
@@ -171,8 +175,7 @@ test('a refusal says how every gateway has failed since the last welcome', async
   expect(connection.refusal().message).toBe('Gateway ws://b:1/hawser says: closing.');
 });
 
-// This is still open. See journal/bugs/turns-and-gateways-in-typescript.md.
-test.fails('a process whose given gateway has died goes to one that it was told of', async () => {
+test('a process whose given gateway has died goes to one that it was told of', async () => {
   const { links, first, frozen } = await start(['a:1']);
   first.say(naming(GATEWAYS, ['a:1', 'b:1']));
   await pass(100);
@@ -181,4 +184,66 @@ test.fails('a process whose given gateway has died goes to one that it was told 
   await pass(30_000);
 
   expect(links.map(({ host }) => host)).toContain('b:1');
+});
+
+test('a process that must keep to the given gateways dials no other', async () => {
+  const { links, first, frozen } = await start(['a:1'], [1], false);
+  first.say(naming(GATEWAYS, ['a:1', 'b:1']));
+  first.say(naming(OUT_OF_TOUCH, ['b:1']));
+  await pass(10_000);
+  frozen.add('a:1');
+  await pass(30_000);
+
+  expect(new Set(links.map(({ host }) => host))).toEqual(new Set(['a:1']));
+});
+
+test('a gateway that was not given is dialled with TLS if the given ones are, and only at a plain address', async () => {
+  const { links, first, refusing } = await start(['wss://a:1/behind-a-proxy']);
+  first.say(naming(GATEWAYS, ['a:1', 'b:1', 'ws://c:1', 'me@d:1', 'e:1/path', 'not a host']));
+  await pass(100);
+  ['a:1', 'b:1'].forEach((host) => refusing.add(host));
+  await pass(10_000);
+
+  expect(new Set(links.map(({ url }) => url))).toEqual(new Set(['wss://a:1/behind-a-proxy', 'wss://b:1/hawser']));
+});
+
+test('gateways that were not given, and cannot be reached, do not keep a process from the given one', async () => {
+  const { connection, first, frozen, refusing, present } = await start(['balancer:1']);
+  first.say(naming(GATEWAYS, TWENTY));
+  TWENTY.forEach((host) => frozen.add(host));
+  refusing.add('balancer:1');
+  await pass(3_000);
+
+  refusing.clear();
+  await pass(2_000);
+
+  expect([connection.isUp, present()]).toEqual([true, 'balancer:1']);
+});
+
+test.each([[[1]], [[]]])(
+  'with the shares %j, a process soon finds the store that its gateways do not hear',
+  async (shares) => {
+    const { first, present, lacking, frozen, refusing } = await start(TWENTY, shares);
+    first.say(naming(GATEWAYS, [...TWENTY, ...STORES]));
+    TWENTY.forEach((host) => lacking.add(host));
+    frozen.add(STORES[0]!);
+    refusing.add(STORES[1]!);
+    first.say(naming(OUT_OF_TOUCH, STORES));
+
+    await pass(6_000);
+
+    expect(present()).toBe(STORES[2]);
+  },
+);
+
+test('when twenty gateways fall silent, a process does not wait for each in turn', async () => {
+  const { connection, first, present, frozen } = await start(TWENTY);
+  first.say(naming(GATEWAYS, [...TWENTY, ...STORES]));
+  await pass(100);
+
+  TWENTY.forEach((host) => frozen.add(host));
+  await pass(13_000);
+
+  expect(connection.isUp).toBe(true);
+  expect(STORES).toContain(present());
 });

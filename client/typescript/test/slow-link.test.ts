@@ -20,6 +20,64 @@ test('a download that outlasts the deadline is no silence, and fails no open', a
   expect(gateway.packets).toBe(session);
 });
 
+test('the time of a download that is lost counts against the deadline', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const onFailure = vi.fn();
+  hawser.open('crane').catch(onFailure);
+  await gateway.opened(2, 3);
+  await gateway.entrySlowly(3, 150, 60, 400, putSlot('a', 'x'.repeat(100)));
+  expect(onFailure).not.toHaveBeenCalled();
+
+  gateway.breakLink();
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(onFailure.mock.lastCall?.[0].message).toContain('The session was lost while the copy was arriving.');
+});
+
+test('a download that the gateway ends starts again, but not for ever', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const onFailure = vi.fn();
+  hawser.open('crane').catch(onFailure);
+
+  for (let tries = 1; tries <= 3; tries++) {
+    expect(onFailure).not.toHaveBeenCalled();
+    await gateway.opened(2, 3);
+    await gateway.entrySlowly(3, 150, 60, 400, putSlot('a', 'x'.repeat(100)));
+    await gateway.sendAway();
+    await vi.advanceTimersByTimeAsync(300);
+    await gateway.welcome();
+  }
+
+  expect(onFailure).toHaveBeenCalled();
+});
+
+test('an open that is never answered ends, though the frames of other shares fill the link', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const onFailure = vi.fn();
+  hawser.open('crane').catch(onFailure);
+
+  for (let time = 101; time <= 108; time++) {
+    await gateway.pulse();
+    await gateway.entrySlowly(1, time, 10, 400, putSlot('a', 'x'.repeat(100)));
+    await gateway.endFrame(time);
+    if (time === 104) expect(onFailure).not.toHaveBeenCalled();
+  }
+
+  expect(onFailure).toHaveBeenCalled();
+});
+
+test('a long list of shares is not taken for silence', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const session = gateway.packets;
+  const names = Array.from({ length: 100 }, (_, i) => `ship-calls/${i}`);
+  const listing = hawser.list('ship-calls/');
+
+  await gateway.namesSlowly(2, names, 100, 400);
+
+  expect(gateway.packets).toBe(session);
+  expect(await listing).toEqual(names);
+});
+
 test('a link that carries only frames is given up', async () => {
   const { gateway } = await ScriptedGateway.start();
   const session = gateway.packets;

@@ -117,6 +117,8 @@ const toProcess: ToProcess[] = [
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
   { kind: 'fragment', data: expect.any(Uint8Array) },
+  { kind: 'packetPart', isLast: true, data: Uint8Array.of(18) },
+  { kind: 'outOfTouch', gateways: ['127.0.0.1:7400'] },
   { kind: 'askReceipt' },
   { kind: 'frameEnd', view: time, probe: 128 },
   { kind: 'committed', id, number: 2, time },

@@ -1,11 +1,25 @@
+import { urlOf } from './socket.js';
+
 const FIRST_REDIAL_MS = 40;
 const MAX_REDIAL_MS = 1000;
 const REFUSALS_IN_AN_OUTAGE = 3;
+const MANY_SILENT = 2;
+const DIALS_PER_LONE_DIAL = 5;
+/** With no more addresses than this, waiting for each in turn does not take long. */
+const FEW_ADDRESSES = 5;
+const MAX_LEARNED = 64;
 
-/** Chooses the gateway to dial next, and how soon. It starts at random, until a gateway says which suit this process best. */
+/**
+ * Chooses the gateway to dial next, and how soon. It starts at random, until a gateway says which suit this process best. Those learned from
+ * the cluster are tried once every given one has failed. They may all be out of this process's reach, so they take turns with the given ones.
+ */
 export class Addresses {
   readonly #urls: string[];
   #next: number;
+  #learned: string[] = [];
+  #chosen: string | undefined;
+  #dials = 0;
+  #unanswered = 0;
   #failures = 0;
   #refusals = 0;
   #isRanked = false;
@@ -20,8 +34,22 @@ export class Addresses {
     return this.#urls.map(hostOf);
   }
 
-  get failedPasses(): number {
-    return Math.floor(this.#failures / this.#urls.length);
+  /** Returns about how often an address has failed. A given one is dialled far more often than a learned one. */
+  failuresOf(url: string): number {
+    return Math.floor(this.#failures / (this.#urls.includes(url) ? this.#urls.length : this.#passLength));
+  }
+
+  get #passLength(): number {
+    return this.#urls.length + 2 * this.#learned.length;
+  }
+
+  /**
+   * Whether a whole part of the network seems to be out of reach, so that waiting for each address in turn would take long. Now and then
+   * it is false all the same, as several handshakes at once may be too much for a slow link.
+   */
+  get areManySilent(): boolean {
+    if (this.#unanswered % DIALS_PER_LONE_DIAL === 1) return false;
+    return this.#unanswered >= MANY_SILENT && this.#urls.length + this.#learned.length > FEW_ADDRESSES;
   }
 
   /**
@@ -37,14 +65,43 @@ export class Addresses {
   }
 
   next(): string {
-    return this.#urls[this.#next++ % this.#urls.length]!;
+    const beyondGiven = this.#dials++ - this.#urls.length;
+    const isTurnOfLearned = beyondGiven >= 0 && beyondGiven % 2 === 0 && this.#learned.length > 0;
+    const learned = isTurnOfLearned ? this.#learned[(beyondGiven / 2) % this.#learned.length] : undefined;
+    const url = this.#chosen ?? learned ?? this.#urls[this.#next++ % this.#urls.length]!;
+    this.#chosen = undefined;
+    return url;
   }
 
   turnTo(url: string): void {
-    this.#next = this.#urls.indexOf(url);
+    this.#chosen = url;
+    this.passOver(url);
   }
 
-  /** Returns all addresses but one, in the order in which they would be dialled. */
+  /** Has the given addresses go on after this one. */
+  passOver(url: string): void {
+    if (this.#urls.includes(url)) this.#next = this.#urls.indexOf(url) + 1;
+  }
+
+  /** An advertised address has no scheme. It gets TLS if any given one has, so a token never goes without. */
+  learn(hosts: readonly string[]): void {
+    const scheme = this.#urls.some((url) => url.startsWith('wss:')) ? 'wss' : 'ws';
+    const given = this.hosts;
+    const urls = hosts
+      .flatMap((host) => advertisedUrl(scheme, host) ?? [])
+      .filter((url) => !given.includes(hostOf(url)))
+      .slice(0, MAX_LEARNED);
+    // A new order in the middle of a pass could skip the one gateway that works.
+    const known = this.#learned.filter((url) => urls.includes(url));
+    this.#learned = [...known, ...shuffled(urls.filter((url) => !known.includes(url)))];
+  }
+
+  /** Returns those of some advertised addresses that the process may dial, the given ones first. */
+  known(hosts: readonly string[]): string[] {
+    return [...this.#urls, ...this.#learned].filter((url) => hosts.includes(hostOf(url)));
+  }
+
+  /** Returns all given addresses but one, in the order in which they would be dialled. */
   allBut(avoided: string): string[] {
     return this.#urls.map((_, i) => this.#urls[(this.#next + i) % this.#urls.length]!).filter((url) => url !== avoided);
   }
@@ -68,28 +125,54 @@ export class Addresses {
 
   onRefused(): void {
     this.#refusals++;
+    this.onAnswered();
+  }
+
+  /** Notes that a dial has met with nothing but silence. */
+  onUnanswered(): void {
+    this.#unanswered++;
+  }
+
+  onAnswered(): void {
+    this.#unanswered = 0;
   }
 
   onWelcomed(): void {
     this.#refusals = 0;
+    this.onAnswered();
   }
 
   /** Starts again at the best gateway. A whole pass follows before the next outage, as the first few may still refuse. */
   onOutageOver(): void {
-    this.#next = this.#failures = 0;
-    this.#refusals = -this.#urls.length;
+    this.#next = this.#failures = this.#dials = 0;
+    this.#refusals = -this.#passLength;
   }
 
   /** Counts a failure, and returns how long to wait. That is random, so that a gateway's processes do not return as one. */
   failAndDrawMs(): number {
-    const spreadMs = Math.min(FIRST_REDIAL_MS * 2 ** this.failedPasses, MAX_REDIAL_MS);
+    const spreadMs = Math.min(FIRST_REDIAL_MS * 2 ** Math.floor(this.#failures / this.#passLength), MAX_REDIAL_MS);
     this.#failures++;
     return Math.random() * spreadMs;
   }
 
   forgetFailures(): void {
-    this.#failures = 0;
+    this.#failures = this.#dials = 0;
   }
+}
+
+/** Returns nothing unless the address is a host and a port, and nothing else. */
+function advertisedUrl(scheme: string, host: string): string | undefined {
+  try {
+    const url = urlOf(`${scheme}://${host}`);
+    return hostOf(url) === host.toLowerCase() ? url : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function shuffled(urls: readonly string[]): string[] {
+  const drawn = urls.map((url) => ({ url, lot: Math.random() }));
+  return drawn.sort((a, b) => a.lot - b.lot).map(({ url }) => url);
 }
 
 /** A URL leaves out its scheme's usual port, and an advertised address never does. */

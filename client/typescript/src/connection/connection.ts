@@ -86,6 +86,7 @@ export class Connection {
     private readonly openSocket: SocketOpener,
     private readonly tokens: Tokens,
     private readonly listener: ConnectionListener,
+    private readonly learnsGateways: boolean,
   ) {
     this.#addresses = new Addresses(urls);
     this.#chooser = new RouteChooser(this.#addresses, {
@@ -146,9 +147,9 @@ export class Connection {
     return refused(refusalFor(this.#trouble).reason === 'denied' ? 'denied' : 'unavailable', this.#trouble.text);
   }
 
-  timeoutError(what: string): RefusedError {
+  timeoutError(what: string, setback = ''): RefusedError {
     const cause = this.isAnswering ? refused('unavailable', "Check the cluster's status.") : this.refusal();
-    return new RefusedError({ ...cause, message: `${what} took too long. ${cause.message}` });
+    return new RefusedError({ ...cause, message: `${what} took too long. ${setback}${cause.message}` });
   }
 
   start(): void {
@@ -250,6 +251,7 @@ export class Connection {
   /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
   #switchTo(url: string, why: string): void {
     this.#silentTicks = 0;
+    this.#addresses.onAnswered();
     this.#addresses.turnTo(url);
     this.#abandon({ code: 'unavailable', text: `Left gateway ${this.#session?.url}, as ${why}.` }, 0);
   }
@@ -281,15 +283,18 @@ export class Connection {
     const session = this.#session;
     // Before the first welcome nothing is known of the distance, so patience has to grow.
     const patienceTicks =
-      Math.min(DEAD_LINK_TICKS + this.#addresses.failedPasses, MAX_DEAD_LINK_TICKS) +
+      Math.min(DEAD_LINK_TICKS + (session ? this.#addresses.failuresOf(session.url) : 0), MAX_DEAD_LINK_TICKS) +
       (session?.isWelcomed ? 0 : this.#dialTicks);
     if (session && ++session.silentTicks >= patienceTicks) {
+      if (!session.isWelcomed) this.#addresses.onUnanswered();
       this.#fail('it does not answer');
     } else if (session?.isWelcomed) {
       session.ageTicks++;
       this.#probe();
       session.unheardTicks++;
       this.#chooser.tick(session);
+    } else if (session && this.#addresses.areManySilent) {
+      this.#chooser.onManySilent(session);
     }
     this.#updateState();
     this.listener.onTick();
@@ -336,9 +341,11 @@ export class Connection {
       this.#ofOtherClusters.clear();
       session.isWelcomed = true;
       this.clusterTime = { time: message.time, askedAt: this.#helloSentAt };
-      this.#nameAddresses();
+      this.#onGateways(message.gateways);
     } else if (message.kind === 'gateways') {
-      this.#nameAddresses();
+      this.#onGateways(message.gateways);
+    } else if (message.kind === 'outOfTouch') {
+      this.#chooser.onOutOfTouch(message.gateways);
     } else if (message.kind === 'bookmarks') {
       if (!this.bookmarks.noteFromMainSession(message.bookmarks)) {
         this.#fail('it has entered another era, and has yet to check what a shortcut has brought');
@@ -366,8 +373,9 @@ export class Connection {
   }
 
   /** A gateway keeps only those of the given addresses that it knows, so it is told them again when it knows of more. */
-  #nameAddresses(): void {
-    if (this.urls.length > 1) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
+  #onGateways(gateways: readonly string[]): void {
+    if (this.learnsGateways) this.#addresses.learn(gateways);
+    if (this.urls.some((url) => url !== this.url)) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
   }
 
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {

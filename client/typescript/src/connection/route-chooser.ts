@@ -16,12 +16,16 @@ const FREE_REFERRALS = 3;
 
 const REASONS = {
   silence: 'it does not answer, and another does',
+  noWelcome: 'it does not welcome the process, and another does',
+  outOfTouch: 'it is cut off, and another is not',
   sharesOutOfReach: 'it cannot reach some of the open shares',
   notice: 'it is about to stop',
   referral: 'another suits this process better',
 };
 
 type Reason = keyof typeof REASONS;
+
+const drawTicks = (leastTicks: number) => Math.floor((1 + Math.random()) * leastTicks);
 
 /** The connection, as its route chooser sees it. */
 export interface Traveller {
@@ -61,6 +65,10 @@ export class RouteChooser {
   #hopTicks = FIRST_HOP_TICKS;
   #ticksToHop = 0;
   #healthyTicks = 0;
+  /** The gateways that the present one does not hear, while it cannot serve the process in full. */
+  #outOfTouch: string[] = [];
+  #ticksToScout = 0;
+  #scoutRestTicks = 0;
 
   constructor(
     private readonly addresses: Addresses,
@@ -69,6 +77,26 @@ export class RouteChooser {
 
   onHeard(): void {
     this.#end('silence');
+    this.#end('noWelcome');
+  }
+
+  /**
+   * Asks the next few addresses at once, if the present one is slow to answer. They have less time than it, so their number is drawn.
+   * Else every pass might hurry the same gateways.
+   */
+  onManySilent(present: Session): void {
+    if (present.silentTicks !== 2) return;
+    const length = 2 * CANDIDATES_AT_ONCE - Math.round(Math.random());
+    const urls = new Set(Array.from({ length }, () => this.addresses.next()));
+    urls.delete(present.url);
+    this.#begin('noWelcome', [...urls]);
+  }
+
+  onOutOfTouch(hosts: readonly string[]): void {
+    this.#outOfTouch = this.addresses.known(hosts);
+    if (this.#outOfTouch.length > 0) return;
+    this.#end('outOfTouch');
+    this.#ticksToScout = this.#scoutRestTicks = 0;
   }
 
   onNotice(present: Session): void {
@@ -81,7 +109,8 @@ export class RouteChooser {
   }
 
   onSessionEnded(): void {
-    this.#ticksToHop = 0;
+    this.#ticksToHop = this.#ticksToScout = this.#scoutRestTicks = 0;
+    this.#outOfTouch = [];
     for (const reason of [...this.#searches.keys()]) this.#end(reason);
   }
 
@@ -89,6 +118,7 @@ export class RouteChooser {
   tick(present: Session): void {
     this.#ticks++;
     for (const search of [...this.#searches.values()]) this.#tickSearch(search);
+    if (this.#outOfTouch.length > 0 && !this.#searches.has('outOfTouch')) this.#scoutIfDue();
     const others = this.addresses.allBut(present.url);
     if (others.length === 0) return;
     if (
@@ -115,12 +145,32 @@ export class RouteChooser {
   /** If a group is down or overloaded, all its processes get here together. So they ask at random times, and ever more rarely. */
   #onShareOutOfReach(url: string): void {
     this.#healthyTicks = 0;
-    this.#ticksToHop ||= Math.floor((1 + Math.random()) * this.#hopTicks);
+    this.#ticksToHop ||= drawTicks(this.#hopTicks);
     if (--this.#ticksToHop > 0) return;
-    this.#hopTicks = Math.min(HOP_GROWTH * this.#hopTicks, LONGEST_HOP_TICKS);
     // The next time, another is asked.
-    this.addresses.turnTo(url);
-    this.#begin('sharesOutOfReach', [this.addresses.next()]);
+    this.addresses.passOver(url);
+    this.#hopTo(url);
+  }
+
+  #hopTo(url: string): void {
+    this.#hopTicks = Math.min(HOP_GROWTH * this.#hopTicks, LONGEST_HOP_TICKS);
+    this.#begin('sharesOutOfReach', [url]);
+  }
+
+  /** If a group is down, the gateways that are out of touch are mostly dead. So asking them all, and often, loads no server that works. */
+  #scoutIfDue(): void {
+    this.#ticksToScout ||= drawTicks(FIRST_HOP_TICKS);
+    if (--this.#ticksToScout === 0) this.#begin('outOfTouch', [...this.#outOfTouch]);
+  }
+
+  /** It may lack other shares that the process has. It then has copied some in vain, so the next try comes later, and at another. */
+  #onScouted(url: string): void {
+    this.#end('outOfTouch');
+    this.#outOfTouch = [...this.#outOfTouch.filter((other) => other !== url), url];
+    this.#ticksToHop = PREPARE_TICKS + drawTicks(this.#hopTicks);
+    this.#scoutRestTicks = Math.min(this.#scoutRestTicks, LONGEST_HOP_TICKS) + PREPARE_TICKS;
+    this.#ticksToScout = this.#scoutRestTicks + drawTicks(FIRST_HOP_TICKS);
+    this.#hopTo(url);
   }
 
   #begin(reason: Reason, unasked: string[]): void {
@@ -148,12 +198,12 @@ export class RouteChooser {
       onCrashed: () => this.#drop(search, candidate!),
     });
     if (candidate) search.candidates.add(candidate);
-    else this.#askNext(search);
+    if (!candidate || (search.reason === 'noWelcome' && search.unasked.length > 0)) this.#askNext(search);
   }
 
   #namedIn({ reason, onlyAsks }: Search): readonly number[] {
-    if (reason === 'silence') return [];
-    return onlyAsks ? this.#outOfReach() : this.traveller.heldShares();
+    if (reason === 'silence' || reason === 'noWelcome') return [];
+    return onlyAsks || reason === 'outOfTouch' ? this.#outOfReach() : this.traveller.heldShares();
   }
 
   #outOfReach(): number[] {
@@ -161,14 +211,15 @@ export class RouteChooser {
   }
 
   #tickSearch(search: Search): void {
-    // A gateway that is stopping sets the limit itself.
-    if (++search.ticks >= PREPARE_TICKS && search.reason !== 'notice') return this.#giveUp(search);
+    // A gateway that is stopping sets the limit itself, and those that are out of touch are each asked once.
+    if (++search.ticks >= PREPARE_TICKS && search.reason !== 'notice' && search.reason !== 'outOfTouch')
+      return this.#giveUp(search);
     for (const candidate of [...search.candidates]) {
       if (++candidate.silentTicks >= CANDIDATE_SILENT_TICKS + this.traveller.dialTicks()) this.#drop(search, candidate);
       else if (candidate.isWelcomed) this.#probe(search, candidate);
     }
     // The next gateway may be as silent.
-    if (search.reason === 'silence' && search.unasked.length > 0) this.#askNext(search);
+    if (['silence', 'outOfTouch'].includes(search.reason) && search.unasked.length > 0) this.#askNext(search);
   }
 
   #onMessage(search: Search, candidate: Session, message: ToProcess): void {
@@ -177,14 +228,20 @@ export class RouteChooser {
       this.#drop(search, candidate);
     } else if (message.kind === 'welcome') {
       candidate.isWelcomed = true;
-      if (search.reason === 'silence') this.#switchTo(search, candidate);
-      else this.#probe(search, candidate);
+      this.#onWelcome(search, candidate);
     } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
       if (!search.onlyAsks) return this.#switchTo(search, candidate);
       search.onlyAsks = false;
       search.unasked.unshift(candidate.url);
       this.#drop(search, candidate);
     }
+  }
+
+  #onWelcome(search: Search, candidate: Session): void {
+    if (search.reason === 'silence' || search.reason === 'noWelcome') this.#switchTo(search, candidate);
+    else if (search.reason !== 'outOfTouch') this.#probe(search, candidate);
+    else if (this.traveller.heldShares().length === 0) this.#switchTo(search, candidate);
+    else this.#onScouted(candidate.url);
   }
 
   #isReady(search: Search, unavailable: number): boolean {

@@ -1,7 +1,7 @@
 import { MalformedError } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
 import { encode } from '../wire/to-gateway.js';
-import { decodePacket, type ToProcess } from '../wire/to-process.js';
+import { decodePacket, type Incoming, type ToProcess } from '../wire/to-process.js';
 import type { Socket } from './socket.js';
 
 const FULL_PACKET_BYTES = 256 << 10;
@@ -35,6 +35,7 @@ export class Session {
   #isClosed = false;
   #bytesRead = 0;
   #fragments: Writer | undefined;
+  #packetParts: Writer | undefined;
   #frameStartTick: number | undefined;
   #gathering: { packets: Uint8Array[]; untilMs: number; timer: ReturnType<typeof setTimeout> } | undefined;
 
@@ -124,15 +125,28 @@ export class Session {
   #handle(packet: Uint8Array): void {
     this.#bytesRead += packet.length;
     try {
-      for (const message of decodePacket(packet)) {
-        if (message.kind === 'askReceipt') this.giveReceipt();
-        else if (!this.#isClosed) this.listener.onMessage(this.#whole(message));
-      }
+      this.#deliver(packet);
     } catch (failure) {
       // Whatever the cause, the rest of the packet is lost, and a frame with a gap must never end.
       if (failure instanceof MalformedError) this.#break(`what it sent could not be used (${failure})`);
       else this.listener.onCrashed(failure);
     }
+  }
+
+  #deliver(packet: Uint8Array): void {
+    for (const message of decodePacket(packet)) {
+      if (message.kind === 'askReceipt') this.giveReceipt();
+      else if (message.kind === 'packetPart') this.#takePart(message);
+      else if (!this.#isClosed) this.listener.onMessage(this.#whole(message));
+    }
+  }
+
+  /** A part is passed on only as a sign of life, since pulses queue behind it. */
+  #takePart(part: Incoming<'packetPart'>): void {
+    const joined = (this.#packetParts ?? new Writer()).raw(part.data);
+    this.#packetParts = part.isLast ? undefined : joined;
+    if (this.isWelcomed && !this.#isClosed) this.listener.onMessage(part);
+    if (part.isLast) this.#deliver(joined.finish());
   }
 
   /** A fragment is passed on only to show progress. Its bytes come again in the next frame part. */

@@ -11,6 +11,12 @@ import type { ShareIdentity } from './share-identity.js';
 
 /** A session's first message names every open share beside the token, and has only 16 KiB for them. */
 const MAX_OPEN_SHARES = 2000;
+/** An open's own frame may queue behind the one under way, and behind those that begin while the gateway fetches the share. */
+const FRAMES_AHEAD = 3;
+/** A frame that takes less is not worth counting among those. */
+const LONG_FRAME_MS = 250;
+/** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
+const SENT_AWAY_MS = 60_000;
 
 interface Opening {
   readonly names: readonly string[];
@@ -20,6 +26,11 @@ interface Opening {
   readonly began: Moment;
   /** The names that the gateway has not been asked for since it began. Their copies are current only in a view that is fresher. */
   readonly perhapsStale: Set<string>;
+  /** How long after its beginning it fails. Frames that it has had to wait for add to that. */
+  allowedMs: number;
+  framesAheadLeft: number;
+  sentAwayLeftMs: number;
+  hasLostItsCopy: boolean;
   /** Takes a failure, or else the shares that were asked for. */
   end(result: Error | ShareIdentity[]): void;
 }
@@ -36,7 +47,6 @@ export class Openings {
   /** How many handles on each share have been given out and not closed. */
   readonly #users = new Map<string, number>();
   #downloadBegan: Moment | undefined;
-  #pastDownloadsMs = 0;
 
   constructor(
     private readonly connection: Connection,
@@ -51,8 +61,8 @@ export class Openings {
   }
 
   /**
-   * Resolves once the latest snapshot has all the shares, with every commit that was confirmed before the call. The time in which frames
-   * are arriving does not count.
+   * Resolves once the latest snapshot has all the shares, with every commit that was confirmed before the call. The time in which its
+   * copies arrive does not count, unless they are lost on the way.
    */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
     return new Promise((resolve, reject) => {
@@ -64,12 +74,15 @@ export class Openings {
         this.#closeUnwanted(names);
         reject(result);
       };
-      const [began, downloadsBeforeMs] = [new Moment(), this.#downloadsMs];
-      const opening = { names: [...new Set(names)], asked: names, create, began, perhapsStale: new Set(names), end };
+      const opening: Opening = {
+        ...{ names: [...new Set(names)], asked: names, create, began: new Moment(), perhapsStale: new Set(names), end },
+        ...{ allowedMs: timeoutMs, framesAheadLeft: FRAMES_AHEAD, sentAwayLeftMs: SENT_AWAY_MS, hasLostItsCopy: false },
+      };
       const expire = () => {
-        const leftMs = timeoutMs - began.elapsedMs() + this.#downloadsMs - downloadsBeforeMs;
-        if (leftMs >= 1) timer = after(this.#downloadBegan ? timeoutMs : leftMs, expire);
-        else end(this.connection.timeoutError(`Opening '${names.join("', '")}'`));
+        const isExcused = this.#downloadBegan && (opening.framesAheadLeft > 0 || this.#isArriving(opening));
+        const leftMs = opening.allowedMs + (isExcused ? this.#frameMs(opening) : 0) - opening.began.elapsedMs();
+        if (leftMs >= 1) timer = after(isExcused ? LONG_FRAME_MS : leftMs, expire);
+        else end(this.#timeoutErrorOf(opening));
       };
       let timer = after(timeoutMs, expire);
       this.#waiting.add(opening);
@@ -91,14 +104,42 @@ export class Openings {
     if (this.#waiting.size > 0) this.#downloadBegan ??= new Moment();
   }
 
-  /** Hears that the frame has ended, or has been lost with its session. */
-  onDownloadOver(): void {
-    this.#pastDownloadsMs = this.#downloadsMs;
+  /** Hears that the frame is whole, before it is kept. An open takes as long as its data needs on the link. */
+  onDownloaded(): void {
+    for (const opening of this.#waiting) {
+      const frameMs = this.#frameMs(opening);
+      if (this.#isArriving(opening)) {
+        opening.allowedMs += frameMs;
+      } else if (frameMs >= LONG_FRAME_MS && opening.framesAheadLeft > 0) {
+        opening.framesAheadLeft--;
+        opening.allowedMs += frameMs;
+      }
+    }
     this.#downloadBegan = undefined;
   }
 
-  get #downloadsMs(): number {
-    return this.#pastDownloadsMs + (this.#downloadBegan?.elapsedMs() ?? 0);
+  /** Hears that the session is lost. If the link has broken, the time of its last frame counts, since the next may break off too. */
+  onDownloadLost(): void {
+    for (const opening of this.#waiting) {
+      opening.hasLostItsCopy ||= this.#isArriving(opening);
+      const excusedMs = this.connection.wasSentAway ? Math.min(this.#frameMs(opening), opening.sentAwayLeftMs) : 0;
+      opening.sentAwayLeftMs -= excusedMs;
+      opening.allowedMs += excusedMs;
+    }
+    this.#downloadBegan = undefined;
+  }
+
+  #isArriving({ names }: Opening): boolean {
+    return this.views.joiningShares.some((name) => names.includes(name));
+  }
+
+  #frameMs({ began }: Opening): number {
+    return Math.min(this.#downloadBegan?.elapsedMs() ?? 0, began.elapsedMs());
+  }
+
+  #timeoutErrorOf({ asked, hasLostItsCopy }: Opening): Error {
+    const setback = hasLostItsCopy ? 'The session was lost while the copy was arriving. ' : '';
+    return this.connection.timeoutError(`Opening '${asked.join("', '")}'`, setback);
   }
 
   /** Gives up one handle, and closes the share if that was the last and no open awaits it. */

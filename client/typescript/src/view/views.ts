@@ -70,6 +70,11 @@ export class Views {
     return [...this.#received.keys()];
   }
 
+  /** The names of the shares that the next frame brings for the first time, or brings back. */
+  get joiningShares(): string[] {
+    return [...this.#staged].filter(([id]) => !this.#received.has(id)).map(([, { identity }]) => identity.name);
+  }
+
   /** The ids of the shares that the session has, by name, with those that are aside, or whose first copy is still to come. */
   sessionShares(): Map<string, number> {
     const shares = new Map([...this.#received, ...this.#staged].map(([id, { identity }]) => [identity.name, id]));

@@ -63,6 +63,8 @@ export type ToProcess =
   | { kind: 'groups'; shares: number[]; groups: number[] }
   | { kind: 'moved'; share: number; group: number }
   | { kind: 'fragment'; data: Uint8Array }
+  | { kind: 'packetPart'; isLast: boolean; data: Uint8Array }
+  | { kind: 'outOfTouch'; gateways: string[] }
   | { kind: 'askReceipt' }
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
@@ -136,6 +138,10 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'askReceipt' };
     case 27:
       return { kind: 'fragment', data: input.bytes() };
+    case 60:
+      return { kind: 'packetPart', isLast: input.oneOf([false, true]), data: input.bytes() };
+    case 61:
+      return { kind: 'outOfTouch', gateways: input.list(readString) };
     case 7:
       return { kind: 'frameEnd', view: input.varint(), probe: input.varint() };
     case 8:

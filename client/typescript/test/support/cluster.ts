@@ -26,7 +26,7 @@ export function useCluster(kind: 'plain' | 'secured' | 'replicated') {
     async connectByProxy(): Promise<[Hawser, Proxy]> {
       const proxy = await Proxy.to(cluster.addresses);
       onTestFinished(() => proxy.close());
-      return [await cluster.connect({}, proxy.address), proxy];
+      return [await cluster.connect({ shortcuts: 'toGivenGateways' }, proxy.address), proxy];
     },
   };
   beforeAll(async () => {

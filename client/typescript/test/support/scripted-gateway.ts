@@ -105,6 +105,25 @@ export class ScriptedGateway {
     await this.#say(new Writer().byte(6).varint(share).byte(0).bytes(entry.subarray(fragments)));
   }
 
+  /** Answers a request for a list in a packet that comes in parts, with a pause after each. */
+  async namesSlowly(request: number, names: string[], partBytes: number, gapMs: number): Promise<void> {
+    const packet = new Writer()
+      .byte(5)
+      .varint(request)
+      .list(names, (out, name) => out.string(name))
+      .finish();
+    for (let start = 0; start < packet.length; start += partBytes) {
+      const end = start + partBytes;
+      await this.#say(
+        new Writer()
+          .byte(60)
+          .byte(end >= packet.length ? 1 : 0)
+          .bytes(packet.subarray(start, end)),
+      );
+      await vi.advanceTimersByTimeAsync(gapMs);
+    }
+  }
+
   opened(request: number, share: number, generation = 0): Promise<void> {
     return this.#say(new Writer().byte(4).varint(request).varint(1).varint(share).varint(1).varint(generation));
   }
@@ -156,6 +175,10 @@ export class ScriptedGateway {
 
   sayHistoryIsLost(): Promise<void> {
     return this.#say(new Writer().byte(2).byte(10).string('The cluster has lost it.'));
+  }
+
+  sendAway(): Promise<void> {
+    return this.#say(new Writer().byte(2).byte(9).string('The link is too slow.'));
   }
 
   askReceipt(): Promise<void> {

@@ -160,7 +160,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.Fragment) {
             openings.onDownloading();
         } else if (message instanceof ToProcess.FrameEnd end) {
-            openings.onDownloadOver();
+            openings.onDownloaded();
             intake.onMainFrameEnd(end);
             shortcuts.onView();
         } else if (message instanceof ToProcess.Groups groups) {
@@ -220,7 +220,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public void onSessionLost() {
         shortcuts.closeAll();
-        openings.onDownloadOver();
+        openings.onDownloadLost(connection.wasSentAway());
         intake.onSessionLost();
     }
 

@@ -18,6 +18,9 @@ final class AddressBook {
 
     private static final int MAX_DOUBLINGS = 10;
 
+    private static final int MANY_SILENT = 2;
+    private static final int DIALS_PER_LONE_DIAL = 5;
+
     private final ConnectionTuning tuning;
     private final RandomGenerator random;
     private final List<String> given;
@@ -27,6 +30,7 @@ final class AddressBook {
     private int triedInPass;
     private int failures;
     private int refusals;
+    private int unanswered;
     private boolean isRanked;
 
     AddressBook(List<String> given, ConnectionTuning tuning, RandomGenerator random) {
@@ -103,6 +107,24 @@ final class AddressBook {
     /** Notes that a gateway has answered, but has sent the process away. */
     void onRefused() {
         refusals++;
+        onAnswered();
+    }
+
+    /** Notes that a dial has met with nothing but silence. */
+    void onUnanswered() {
+        unanswered++;
+    }
+
+    void onAnswered() {
+        unanswered = 0;
+    }
+
+    /**
+     * Tells whether a whole part of the network seems to be out of reach, so that waiting for each address in turn would take long. Now and
+     * then it says no all the same, as several handshakes at once may be too much for a slow link.
+     */
+    boolean areManySilent() {
+        return unanswered >= MANY_SILENT && unanswered % DIALS_PER_LONE_DIAL != 1 && size() > MANY_SILENT + tuning.candidatesAtOnce();
     }
 
     boolean hasBeenRefused() {
@@ -134,6 +156,7 @@ final class AddressBook {
     void onWelcomed() {
         leadingElsewhere.clear();
         refusals = 0;
+        onAnswered();
     }
 
     int welcomePatienceTicks() {

@@ -160,6 +160,7 @@ public final class Connection {
     void switchTo(String address, String reason) {
         if (session != null) {
             health.onSignOfLife();
+            addresses().onAnswered();
             leaveFor(session, address, reason);
         }
     }
@@ -271,6 +272,9 @@ public final class Connection {
             addresses().forgetFailures();
         }
         if (session != null && session.tickAndIsDead()) {
+            if (!session.isWelcomed()) {
+                addresses().onUnanswered();
+            }
             abandon(session, "it does not answer");
         } else if (session != null && chooser != null) {
             if (session.isWelcomed()) {
@@ -280,6 +284,8 @@ public final class Connection {
             // welcome is more likely a herd's doing, which candidates would add to.
             if (session.isWelcomed() || health.hasJustWoken()) {
                 chooser.onAsked();
+            } else if (addresses().areManySilent()) {
+                chooser.onManySilent();
             }
             chooser.tick();
         }
@@ -325,6 +331,8 @@ public final class Connection {
             chooser.onNotice();
         } else if (message instanceof ToProcess.Referral referral && chooser != null) {
             chooser.onReferral(referral.gateways());
+        } else if (message instanceof ToProcess.OutOfTouch named && chooser != null) {
+            chooser.onOutOfTouch(named.gateways());
         } else if (message instanceof ToProcess.Fallbacks fallbacks) {
             addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,12 @@ final class RouteChooser {
     private enum Reason {
         /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
         SILENCE("it does not answer, and another does"),
+        /** Several dials in a row have met with silence, and so does this one. */
+        NO_WELCOME("it does not welcome the process, and another does"),
         /** The gateway may be the one that is cut off. If the group is down, no candidate gets ready, and nobody moves. */
         SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
+        /** The gateway has named others that it does not hear. One that welcomes the process reaches something that it does not. */
+        OUT_OF_TOUCH("it is cut off, and another is not"),
         NOTICE("it is about to stop"),
         REFERRAL("another suits this process better");
 
@@ -45,6 +50,9 @@ final class RouteChooser {
     private long heardAtMicros;
     private @Nullable Long unansweredSinceMicros;
     private int ticksToHop;
+    private final List<String> outOfTouch = new ArrayList<>();
+    private int ticksToScout;
+    private int scoutRestTicks;
 
     /** What outlasts a session, and keeps a process from moving too often. */
     static final class Memory {
@@ -73,10 +81,37 @@ final class RouteChooser {
         }
     }
 
+    /**
+     * Asks the next few addresses at once, if the present one is slow to answer. They have less time than it, so their number is drawn.
+     * Else every pass might hurry the same gateways.
+     */
+    void onManySilent() {
+        if (present.ageTicks() == 2) {
+            int count = 2 * tuning.candidatesAtOnce() - loop.random().nextInt(2);
+            begin(
+                    Reason.NO_WELCOME,
+                    Stream.generate(() -> connection.addresses().nextOtherThan(present.address()))
+                            .limit(count)
+                            .distinct()
+                            .toList());
+        }
+    }
+
+    void onOutOfTouch(List<String> gateways) {
+        outOfTouch.clear();
+        others().stream().filter(gateways::contains).forEach(outOfTouch::add);
+        if (outOfTouch.isEmpty()) {
+            end(Reason.OUT_OF_TOUCH);
+            ticksToScout = 0;
+            scoutRestTicks = 0;
+        }
+    }
+
     void onHeard() {
         heardAtMicros = loop.nowMicros();
         unansweredSinceMicros = null;
         end(Reason.SILENCE);
+        end(Reason.NO_WELCOME);
     }
 
     void onNotice() {
@@ -102,6 +137,35 @@ final class RouteChooser {
 
     void tick() {
         List.copyOf(searches.values()).forEach(Search::tick);
+        if (!outOfTouch.isEmpty() && !searches.containsKey(Reason.OUT_OF_TOUCH) && connection.isUp()) {
+            scoutIfDue();
+        }
+    }
+
+    /** If a group is down, the gateways that are out of touch are mostly dead. So asking them all, and often, loads no server that works. */
+    private void scoutIfDue() {
+        if (ticksToScout == 0) {
+            ticksToScout = drawTicks(tuning.firstHopTicks());
+        }
+        if (--ticksToScout == 0) {
+            begin(Reason.OUT_OF_TOUCH, outOfTouch);
+        }
+    }
+
+    /** It may lack other shares that the process has. It then has copied some in vain, so the next try comes later, and at another. */
+    private void onScouted(String address) {
+        end(Reason.OUT_OF_TOUCH);
+        if (outOfTouch.remove(address)) {
+            outOfTouch.add(address);
+        }
+        ticksToHop = tuning.prepareTicks() + drawTicks(hopTicks());
+        scoutRestTicks = Math.min(scoutRestTicks, tuning.longestHopTicks()) + tuning.prepareTicks();
+        ticksToScout = scoutRestTicks + drawTicks(tuning.firstHopTicks());
+        hopTo(address);
+    }
+
+    private int drawTicks(int leastTicks) {
+        return Math.max(1, leastTicks) + loop.random().nextInt(Math.max(1, leastTicks));
     }
 
     /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */
@@ -124,14 +188,21 @@ final class RouteChooser {
     /** If a group is down or overloaded, all its processes get here together. So they ask at random times, and ever more rarely. */
     private void onShareOutOfReach() {
         memory.healthyTicks = 0;
-        int waitTicks = Math.max(1, Math.max(memory.hopTicks, tuning.firstHopTicks()));
         if (ticksToHop == 0) {
-            ticksToHop = waitTicks + loop.random().nextInt(waitTicks);
+            ticksToHop = drawTicks(hopTicks());
         }
         if (--ticksToHop == 0) {
-            memory.hopTicks = Math.min(HOP_GROWTH * waitTicks, tuning.longestHopTicks());
-            begin(Reason.SHARES_OUT_OF_REACH, List.of(connection.addresses().nextOtherThan(present.address())));
+            hopTo(connection.addresses().nextOtherThan(present.address()));
         }
+    }
+
+    private void hopTo(String address) {
+        memory.hopTicks = Math.min(HOP_GROWTH * hopTicks(), tuning.longestHopTicks());
+        begin(Reason.SHARES_OUT_OF_REACH, List.of(address));
+    }
+
+    private int hopTicks() {
+        return Math.max(1, Math.max(memory.hopTicks, tuning.firstHopTicks()));
     }
 
     /** The probe gets its time too, since a process that was itself paused has heard nothing because it asked nothing. */
@@ -207,6 +278,11 @@ final class RouteChooser {
                 candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
                 silenceAlarm.cancel();
                 silenceAlarm.ringBy(loop.nowMicros() + tuning.tickMicros());
+            } else if (reason == Reason.NO_WELCOME) {
+                candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
+                askNext();
+            } else if (reason == Reason.OUT_OF_TOUCH) {
+                candidates.add(connection.dial(address, connection.helloForUnavailable(), 2 * tuning.deadTicks(), this));
             } else if (reason == Reason.SHARES_OUT_OF_REACH) {
                 // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
                 ToGateway.Hello hello = connection.helloForUnavailable();
@@ -223,8 +299,8 @@ final class RouteChooser {
         }
 
         void tick() {
-            // A gateway that is stopping sets the limit itself.
-            if (++ticks >= tuning.prepareTicks() && reason != Reason.NOTICE) {
+            // A gateway that is stopping sets the limit itself, and those that are out of touch are each asked once.
+            if (++ticks >= tuning.prepareTicks() && reason != Reason.NOTICE && reason != Reason.OUT_OF_TOUCH) {
                 giveUp();
                 return;
             }
@@ -235,6 +311,9 @@ final class RouteChooser {
                     probe(candidate);
                 }
             }
+            if (reason == Reason.OUT_OF_TOUCH && !unasked.isEmpty()) {
+                askNext();
+            }
         }
 
         @Override
@@ -242,8 +321,10 @@ final class RouteChooser {
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
             } else if (message instanceof ToProcess.Welcome) {
-                if (reason == Reason.SILENCE) {
+                if (reason == Reason.SILENCE || reason == Reason.NO_WELCOME || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
                     switchTo(candidate);
+                } else if (reason == Reason.OUT_OF_TOUCH) {
+                    onScouted(candidate.address());
                 } else {
                     probe(candidate);
                 }

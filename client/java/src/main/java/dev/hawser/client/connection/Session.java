@@ -119,6 +119,12 @@ final class Session implements Link.Listener {
                 return;
             } else if (message instanceof ToProcess.AskReceipt) {
                 giveReceipt();
+            } else if (message instanceof ToProcess.PacketPart) {
+                // Pulses queue behind long replies, and those come to an end if the way to the gateway is cut.
+                if (welcomed) {
+                    onSignOfLife();
+                }
+                continue;
             }
             if (!welcomed && !(message instanceof ToProcess.Goodbye)) {
                 ByteReader.require(message instanceof ToProcess.Welcome, "a session starts with a welcome");

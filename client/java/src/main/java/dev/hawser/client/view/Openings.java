@@ -7,8 +7,10 @@ import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
+import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -36,6 +38,15 @@ import org.slf4j.LoggerFactory;
 public final class Openings {
     private static final Logger LOG = LoggerFactory.getLogger(Openings.class);
 
+    /** An open's own frame may queue behind the one under way, and behind those that begin while the gateway fetches the share. */
+    private static final int FRAMES_AHEAD = 3;
+
+    /** A frame that takes less is not worth counting among those. */
+    private static final long LONG_FRAME_MICROS = Micros.ofMillis(250);
+
+    /** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
+    private static final long SENT_AWAY_MICROS = Micros.ofSeconds(60);
+
     private final Loop loop;
     private final Requests requests;
     private final Views views;
@@ -45,7 +56,6 @@ public final class Openings {
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
     private boolean downloading;
     private long downloadBeganMicros;
-    private long pastDownloadsMicros;
 
     public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking, Runnable probeEarly) {
         this.loop = loop;
@@ -78,17 +88,18 @@ public final class Openings {
         }
     }
 
-    /** Hears that the frame has ended, or has been lost with its session. */
-    public void onDownloadOver() {
+    /** Hears that the frame is whole, before it is kept. An open takes as long as its data needs on the link. */
+    public void onDownloaded() {
         if (downloading) {
-            pastDownloadsMicros += loop.nowMicros() - downloadBeganMicros;
+            waiting.forEach(Opening::allowForFrame);
             downloading = false;
         }
     }
 
-    /** Returns the time on a clock that stands still while a frame is arriving. An open takes as long as its data needs on the link. */
-    private long waitingClockMicros() {
-        return (downloading ? downloadBeganMicros : loop.nowMicros()) - pastDownloadsMicros;
+    /** Hears that the session is lost. If the link has broken, the time of its last frame counts, since the next may break off too. */
+    public void onDownloadLost(boolean wasSentAway) {
+        waiting.forEach(opening -> opening.onSessionLost(wasSentAway));
+        downloading = false;
     }
 
     /** Takes a new view, of which only the time and age may be new. */
@@ -279,8 +290,11 @@ public final class Openings {
         /** A copy that is here already, or the answer to an earlier request, may lack a commit that was confirmed before this call. */
         boolean awaitsFreshView;
 
-        private final long timeoutMicros;
-        private final long beganMicros = waitingClockMicros();
+        private final long beganMicros = loop.nowMicros();
+        private long dueMicros;
+        private int framesAheadLeft = FRAMES_AHEAD;
+        private long sentAwayLeftMicros = SENT_AWAY_MICROS;
+        private boolean hasLostItsCopy;
         private Timer deadline;
 
         Opening(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
@@ -290,7 +304,7 @@ public final class Openings {
             awaitsFreshView =
                     distinct.stream().anyMatch(name -> views.named(name) != null || askedFor.containsKey(name));
             this.result = result;
-            this.timeoutMicros = timeoutMicros;
+            dueMicros = beganMicros + timeoutMicros;
             deadline = loop.schedule(timeoutMicros, this::expire);
         }
 
@@ -303,11 +317,41 @@ public final class Openings {
             waiting.remove(this);
         }
 
+        boolean isArriving() {
+            return distinct.stream()
+                    .map(views::named)
+                    .anyMatch(share -> share != null
+                            && (share.standing == Standing.JOINING || share.standing == Standing.REJOINING));
+        }
+
+        void allowForFrame() {
+            long frameMicros = frameMicros();
+            if (isArriving()) {
+                dueMicros += frameMicros;
+            } else if (frameMicros >= LONG_FRAME_MICROS && framesAheadLeft > 0) {
+                framesAheadLeft--;
+                dueMicros += frameMicros;
+            }
+        }
+
+        void onSessionLost(boolean wasSentAway) {
+            hasLostItsCopy |= isArriving();
+            if (wasSentAway && downloading) {
+                long excusedMicros = Math.min(frameMicros(), sentAwayLeftMicros);
+                sentAwayLeftMicros -= excusedMicros;
+                dueMicros += excusedMicros;
+            }
+        }
+
+        private long frameMicros() {
+            return loop.nowMicros() - Math.max(beganMicros, downloadBeganMicros);
+        }
+
         private void expire() {
-            long leftMicros = beganMicros + timeoutMicros - waitingClockMicros();
+            boolean isExcused = downloading && (framesAheadLeft > 0 || isArriving());
+            long leftMicros = dueMicros + (isExcused ? frameMicros() : 0) - loop.nowMicros();
             if (leftMicros > 0) {
-                // While the clock stands still, a short rest would only have this look again and again.
-                deadline = loop.schedule(downloading ? timeoutMicros : leftMicros, this::expire);
+                deadline = loop.schedule(isExcused ? LONG_FRAME_MICROS : leftMicros, this::expire);
                 return;
             }
             String obstacle = distinct.stream()
@@ -320,7 +364,8 @@ public final class Openings {
                                     ? "Its group has no majority, or is cut off from this gateway."
                                     : "The copy has not arrived; check the cluster's status.");
             String what = names.size() == 1 ? "Share '" + names.get(0) + "'" : names.size() + " shares";
-            fail(this, new UnavailableException(what + " could not be opened in time. " + obstacle));
+            String setback = hasLostItsCopy ? "The session was lost while the copy was arriving. " : "";
+            fail(this, new UnavailableException(what + " could not be opened in time. " + setback + obstacle));
         }
     }
 }

@@ -103,6 +103,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Carries some of a packet whose replies are so long that the process would take the wait for silence. Nothing comes between the parts. */
+    record PacketPart(boolean isLast, Slice data) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(60).writeBoolean(isLast).writeSlice(data);
+        }
+    }
+
     /** Asks for a {@code Receipt} at once, as frames will soon have to wait for one. */
     record AskReceipt() implements ToProcess {
         @Override
@@ -217,6 +225,17 @@ public sealed interface ToProcess extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(30).writeStrings(gateways);
+        }
+    }
+
+    /**
+     * Names the gateways that this one is not in touch with, while it cannot serve the session in full. It could reach a leader by way of
+     * any other, so these are the ones that may do better.
+     */
+    record OutOfTouch(List<String> gateways) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(61).writeStrings(gateways);
         }
     }
 
@@ -346,6 +365,8 @@ public sealed interface ToProcess extends Message {
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
             case 27 -> new Fragment(in.readSlice());
+            case 60 -> new PacketPart(in.readBoolean(), in.readSlice());
+            case 61 -> new OutOfTouch(in.readList(ByteReader::readString));
             case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
             case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
             case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));

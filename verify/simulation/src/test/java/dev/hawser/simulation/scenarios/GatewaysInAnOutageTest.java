@@ -80,10 +80,10 @@ class GatewaysInAnOutageTest {
     }
 
     @Test
-    void whenAllGatewaysAreCutFromTheStoresProcessesFindTheStoresInTheEnd() {
+    void whenAllGatewaysAreCutFromTheStoresProcessesSoonFindTheStores() {
         story.cluster.network().sever(hostOf(gateways), hostOf(stores), Direction.BOTH_WAYS);
 
-        story.passMillis(120_000);
+        story.passMillis(8_000);
 
         assertThat(writers).allSatisfy(writer -> assertThat(write(writer)).isInstanceOf(Outcome.Committed.class));
     }

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
@@ -9,7 +10,8 @@ import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of a session's link. All that one pass of the loop has for the process leaves as one packet.
+ * The sending side of a session's link. All that one pass of the loop has for the process leaves as one packet, which goes in
+ * parts if its replies are long for the link.
  *
  * <p>Frames wait for room in the {@link SendWindow} and for a congested link, but replies cannot. So once enough of those have piled up the outlet stops
  * reading requests. Those that it has read may still have large replies, which count as {@link UnreadReplies}.
@@ -21,6 +23,7 @@ public final class Outlet {
     private static final int FIRST_BYTES = 256;
     private static final int FULL_PACKET_BYTES = 1 << 20;
     private static final int WORTH_A_PACKET_BYTES = 1024;
+    private static final int LEAST_PACKET_PART_BYTES = 4 << 10;
     private static final int MAX_BYTES_WHILE_CONGESTED = 256 << 10;
 
     private final Loop loop;
@@ -177,15 +180,32 @@ public final class Outlet {
                 link.setReading(false);
             }
         }
+        int replyBytes = pendingReplyBytes;
+        pendingReplyBytes = 0;
+        int partBytes = Math.max(LEAST_PACKET_PART_BYTES, partBytes());
+        if (window != null && replyBytes > 2 * partBytes) {
+            transmitInParts(packet, partBytes);
+        } else {
+            transmit(packet);
+        }
+        if (unread != null && link.isCongested() && !unread.tryAdd(replyBytes)) {
+            closed = true;
+        }
+    }
+
+    /** A process hears nothing of a packet until it is whole. The parts all leave at once, so no message overtakes another. */
+    private void transmitInParts(byte[] packet, int partBytes) {
+        for (int start = 0; start < packet.length; start += partBytes) {
+            int length = Math.min(partBytes, packet.length - start);
+            transmit(new ToProcess.PacketPart(start + length == packet.length, new Slice(packet, start, length)).encode());
+        }
+    }
+
+    private void transmit(byte[] packet) {
         if (window != null) {
             window.onSent(packet.length, loop.nowMicros());
         }
         counts.bytesSent += packet.length;
-        int replyBytes = pendingReplyBytes;
-        pendingReplyBytes = 0;
         link.send(packet);
-        if (unread != null && link.isCongested() && !unread.tryAdd(replyBytes)) {
-            closed = true;
-        }
     }
 }

@@ -214,9 +214,7 @@ public final class Lane {
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(tickMicros);
         }
-        if (!services.routes().hub().isInTouch()) {
-            sendProcessesElsewhere();
-        }
+        showProcessesTheWayOut();
         if (services.reception().isDraining()) {
             drain();
         }
@@ -237,14 +235,21 @@ public final class Lane {
         }
     }
 
-    private void sendProcessesElsewhere() {
+    /** Sends processes away if the gateway reaches no group, and tells those that stay and lack something which gateways may do better. */
+    private void showProcessesTheWayOut() {
+        boolean isCutOff = !services.routes().hub().isInTouch();
         Set<String> noBetterOff = Stream.concat(Stream.of(courier.self()), paths.inTouch().stream())
                 .map(services.catalog()::gatewayOn)
                 .collect(Collectors.toSet());
+        List<String> outOfTouch = services.catalog().gateways().stream()
+                .filter(gateway -> !noBetterOff.contains(gateway))
+                .toList();
         for (Connection connection : List.copyOf(connections.values())) {
             Session session = connection.session();
-            if (session != null && !session.staysWhileCutOffWith(noBetterOff)) {
+            if (session != null && isCutOff && !session.staysWhileCutOffWith(noBetterOff)) {
                 connection.dismiss(Reception.CUT_OFF);
+            } else if (session != null) {
+                session.tellOfGatewaysOutOfTouch(outOfTouch, isCutOff);
             }
         }
     }

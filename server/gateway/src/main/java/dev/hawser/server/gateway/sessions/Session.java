@@ -48,6 +48,8 @@ final class Session implements Caller {
     private long identifiedAtMicros;
     private long pulsedAtMicros;
     private long overloadedUntilMicros = Long.MIN_VALUE;
+    private boolean lacksShares;
+    private List<String> outOfTouchTold = List.of();
     private boolean renewing;
     private @Nullable String nextToken;
     private boolean hasNotice;
@@ -152,7 +154,9 @@ final class Session implements Caller {
 
     private void pulse(long probe) {
         pulsedAtMicros = services.routes().loop().nowMicros();
-        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), frames.unavailableShares()));
+        List<Integer> unavailable = frames.unavailableShares();
+        lacksShares = !unavailable.isEmpty();
+        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), unavailable));
     }
 
     /** Probes queue behind an upload that is large for its link. The process must learn that it is heard all the same. */
@@ -252,6 +256,15 @@ final class Session implements Caller {
      */
     boolean staysWhileCutOffWith(Set<String> gateways) {
         return operators || referrals.hasNoGatewayBut(gateways);
+    }
+
+    /** An operator has come to ask this very gateway what is wrong, and is not led away from it. */
+    void tellOfGatewaysOutOfTouch(List<String> outOfTouch, boolean isCutOff) {
+        List<String> news = (lacksShares || isCutOff) && !shortcut && !operators ? outOfTouch : List.of();
+        if (!news.equals(outOfTouchTold)) {
+            outOfTouchTold = news;
+            send(new ToProcess.OutOfTouch(news));
+        }
     }
 
     FrameStream frames() {
