@@ -124,7 +124,9 @@ final class AddressBook {
      * then it says no all the same, as several handshakes at once may be too much for a slow link.
      */
     boolean areManySilent() {
-        return unanswered >= MANY_SILENT && unanswered % DIALS_PER_LONE_DIAL != 1 && size() > MANY_SILENT + tuning.candidatesAtOnce();
+        return unanswered >= MANY_SILENT
+                && unanswered % DIALS_PER_LONE_DIAL != 1
+                && size() > MANY_SILENT + tuning.candidatesAtOnce();
     }
 
     boolean hasBeenRefused() {

@@ -282,7 +282,8 @@ final class RouteChooser {
                 candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
                 askNext();
             } else if (reason == Reason.OUT_OF_TOUCH) {
-                candidates.add(connection.dial(address, connection.helloForUnavailable(), 2 * tuning.deadTicks(), this));
+                candidates.add(
+                        connection.dial(address, connection.helloForUnavailable(), 2 * tuning.deadTicks(), this));
             } else if (reason == Reason.SHARES_OUT_OF_REACH) {
                 // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
                 ToGateway.Hello hello = connection.helloForUnavailable();
@@ -321,7 +322,9 @@ final class RouteChooser {
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
             } else if (message instanceof ToProcess.Welcome) {
-                if (reason == Reason.SILENCE || reason == Reason.NO_WELCOME || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
+                if (reason == Reason.SILENCE
+                        || reason == Reason.NO_WELCOME
+                        || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
                     switchTo(candidate);
                 } else if (reason == Reason.OUT_OF_TOUCH) {
                     onScouted(candidate.address());

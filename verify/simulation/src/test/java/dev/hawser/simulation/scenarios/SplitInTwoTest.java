@@ -25,6 +25,7 @@ class SplitInTwoTest {
         story.cluster.awaitReady();
         SimulatedClient crane = story.cluster.connect(story.cluster.newClient(0, gateways), List.of("share1"));
         SimulatedClient planner = story.cluster.connect(story.cluster.newClient(0, gateways), story.shares);
+        SimulatedClient newcomer = story.cluster.connect(story.cluster.newClient(0, gateways), List.of());
         story.passMillis(3_000);
         assertThat(story.leaderOf("share1")).isNotSameAs(story.leaderOf("share0"));
 
@@ -32,9 +33,11 @@ class SplitInTwoTest {
         Predicate<String> server =
                 story.cluster.servers().stream().map(SimulatedServer::host).toList()::contains;
         story.cluster.network().sever(farSide, server.and(farSide.negate()), Direction.BOTH_WAYS);
+        var opening = newcomer.open(List.of("share1"));
         story.passMillis(8_000);
 
         assertThat(crane.hawser().state()).isEqualTo(ConnectionState.CONNECTED);
+        assertThat(opening).isCompleted();
         story.passMillis(30_000);
         assertThat(planner.hawser().snapshot().unavailableShares()).containsExactly("share1");
     }

@@ -110,6 +110,11 @@ public final class FrameStream {
         joins.add(request, shares, views);
     }
 
+    /** Tells whether any share has joined. Those that an open waits for do not count. */
+    public boolean hasShares() {
+        return open.size() + aside.size() > 0;
+    }
+
     public void closeShare(int id) {
         if (open.get(id) != null) {
             writer.leaveOut(id);

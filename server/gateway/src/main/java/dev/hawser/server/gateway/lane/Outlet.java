@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class Outlet {
     private long bytesWhileCongested;
     private @Nullable UnreadReplies unread;
     private int pendingReplyBytes;
+    private long saidUnavailableAtMicros = Long.MIN_VALUE;
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
@@ -51,6 +53,9 @@ public final class Outlet {
     }
 
     public void send(ToProcess message) {
+        if (message instanceof ToProcess.Failed failed && failed.problem().code() == Problem.Code.UNAVAILABLE) {
+            saidUnavailableAtMicros = loop.nowMicros();
+        }
         if (!closed) {
             ByteWriter out = writer();
             int start = out.size();
@@ -60,6 +65,11 @@ public final class Outlet {
                 flush();
             }
         }
+    }
+
+    /** Tells whether a request has lately failed for want of a group. */
+    public boolean hasSaidUnavailableWithin(long micros) {
+        return saidUnavailableAtMicros > loop.nowMicros() - micros;
     }
 
     /** Says about how much is to be sent next, which spares the packet's growing. */
@@ -197,7 +207,8 @@ public final class Outlet {
     private void transmitInParts(byte[] packet, int partBytes) {
         for (int start = 0; start < packet.length; start += partBytes) {
             int length = Math.min(partBytes, packet.length - start);
-            transmit(new ToProcess.PacketPart(start + length == packet.length, new Slice(packet, start, length)).encode());
+            transmit(new ToProcess.PacketPart(start + length == packet.length, new Slice(packet, start, length))
+                    .encode());
         }
     }
 

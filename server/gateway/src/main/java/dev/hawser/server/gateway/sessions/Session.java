@@ -260,7 +260,11 @@ final class Session implements Caller {
 
     /** An operator has come to ask this very gateway what is wrong, and is not led away from it. */
     void tellOfGatewaysOutOfTouch(List<String> outOfTouch, boolean isCutOff) {
-        List<String> news = (lacksShares || isCutOff) && !shortcut && !operators ? outOfTouch : List.of();
+        // A process without shares loses nothing by a move, so a request that has failed is reason enough.
+        boolean isUnserved =
+                outlet.hasSaidUnavailableWithin(2 * services.routes().silence().patienceMicros())
+                        && !frames.hasShares();
+        List<String> news = (lacksShares || isCutOff || isUnserved) && !shortcut && !operators ? outOfTouch : List.of();
         if (!news.equals(outOfTouchTold)) {
             outOfTouchTold = news;
             send(new ToProcess.OutOfTouch(news));
