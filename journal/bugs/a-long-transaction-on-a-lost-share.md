@@ -11,3 +11,5 @@ Reports: T15. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `lost-group.test.ts`, "a long transaction on a lost share is refused at once", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person tried outlines that catch the error and go on, throw another or wait for a change, and one that was waiting when the share was lost. Each was refused as unavailable at once.

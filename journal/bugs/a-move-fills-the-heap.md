@@ -11,3 +11,5 @@ Reports: K7 S4. Harm: hang. State: fixed.
 **Cost.** A new message between groups. New data is still refused for the moment between the full heap and the freeing. A move is also called off if other data fills the heap.
 
 **Test.** `MoveThatFillsTheHeapTest`, the first reproduction, which failed before the fix. The balancer's rest and the command's failure have no test.
+
+**Review.** A second person lost the request to call the move off for 15 s, also with the source's or the target's leader killed meanwhile, and once ordered the move again. Each time the move ended and the cluster took new data. The balancer's rest and the command's failure are still untested.

@@ -11,3 +11,5 @@ Reports: C13. Harm: crash. State: fixed.
 **Cost.** None.
 
 **Test.** `frames.test.ts`, "an address that now leads to another cluster is passed over", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A second person scripted three addresses of which two led elsewhere, six times over, and the process stayed open. One whose only address was given twice still closed.

@@ -11,3 +11,5 @@ Reports: C16. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `VersionsTest.aNumberThatWasWidenedIsReadWhereItFits`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read twelve decimals, with huge exponents and just beyond each type's limits, as `int`, `long` and `double`. Each was read as the same number or refused, and at once.
