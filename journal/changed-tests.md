@@ -68,3 +68,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `GatewaysInAnOutageTest` and `ReachableServerTest` | Processes must find the stores in 8 s and not 120, and in 10 s and not 20. |
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
+| `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. |

@@ -77,7 +77,6 @@ The bystander's counter went on in all four, with gaps of at most 0.3 s.
 ## Not bounded
 
 - The rate of costly commits. A client can keep a group busy, though no longer with one batch.
-- The cost of placing turns anew when one leaves the queue. It is checked only when a turn joins.
 - Copies that a gateway makes of shares that its own server does not store. Opens are never refused.
 - Remembered deletes and the ledger while the cluster is full: moves and overwrites go on, and add to them until their retentions end.
 - Replies to `ListShares` and to the admin command `shares`, beyond their number. With 100,000 long names, each is 20 MB.

@@ -1,15 +1,13 @@
 # A megabyte of requests for turns freezes a leader
 
-Reports: X13 K39. Harm: security. State: partly fixed.
+Reports: X13 K39. Harm: security. State: fixed.
 
 **How it showed.** A writer queued a turn on 100,000 keys behind another, took 3,000 turns on a range, and ended the first. The group stood still for over 20 s.
 
-**Cause.** The effort of comparing a ticket with the others was checked only when it joined. Each of its claims is compared with every holder of a range.
+**Cause.** The effort of comparing a ticket with the others was checked only when it joined. Each of its claims is compared with every holder of a range. A limit for each search did not end that, as many tickets below it add up.
 
-**Fix.** The effort is now checked at each search, and a table that would cost too much is taken to be empty. But many tickets that each stay below the limit still add up. A limit for each share, or for each second, would also strike honest queues of thousands of waiters, and was not built. Next: index the held ranges by mode and span, so that the count of comparisons is true, and then ration it by identity. Of the other two costs in K39, large replies now have a budget, and one pass over a long list is unchanged.
+**Fix.** `SearchRations` counts the steps of each search among turns as they are taken. An identity has 16 million at once in each group, and 8 million a second. A search that has used those up breaks off, and its ticket then gives up its claims, so that it holds nobody off. The first 128 steps of a search are free, so queues for one key go on however long they are. Of the other two costs in K39, large replies have a budget. One pass over a long list is unchanged, and takes time in proportion to that list.
 
-**Cost.** A turn that is too wide to compare may be granted beside a rival's. Turns are only advice.
+**Cost.** The wide turns of an identity that has used up its ration are granted at once, and protect nothing. Turns are only advice. Without access control, all clients are one identity.
 
-**Test.** `TurnsTest.aTicketThatHasBecomeTooCostlyToCompareWithTheOthersIsNoLongerCompared`, which failed before the fix. `manyWideTicketsTogetherCostNoMoreThanAFewAttemptsMay` is expected to fail. On a real server of a busy machine, the first case now leaves a gap of 1.8 s.
-
-**For users.** A client that may write a share can stall that share's group for seconds at a time, by asking for many wide turns beside many turns on ranges.
+**Test.** `TurnsTest.aTicketThatHasBecomeTooCostlyToCompareWithTheOthersIsNoLongerCompared`, `manyWideTicketsTogetherCostNoMoreThanAFewAttemptsMay` and `theTicketsOfAnIdentityThatHasUsedUpItsRationHoldNobodyOff` fail without their limits. The second used to estimate the comparisons from the number of tickets that were queued, which only a refusal could meet. It now has the same tickets placed anew, and holds the steps that were taken to the same 32 million.

@@ -32,6 +32,13 @@ public final class ClaimTable<H> {
         this.order = order;
     }
 
+    /** Says whether a search may go on. One that may not returns what it has found so far. */
+    public interface Allowance {
+        Allowance UNLIMITED = steps -> true;
+
+        boolean take(int steps);
+    }
+
     /** What is kept in the order of holders. */
     interface Holding<H> {
         H holder();
@@ -49,6 +56,10 @@ public final class ClaimTable<H> {
             Key theirs = other.span().from();
             return mine.compareTo(theirs) >= 0 ? mine : theirs;
         }
+    }
+
+    public boolean isEmpty() {
+        return shares.isEmpty();
     }
 
     public void add(List<Claim> claims, H holder) {
@@ -144,18 +155,29 @@ public final class ClaimTable<H> {
 
     /** Returns a held claim that overlaps the given one and passes the test, or null. */
     public @Nullable Held<H> find(Claim claim, Predicate<Held<H>> test) {
+        return find(claim, Allowance.UNLIMITED, test);
+    }
+
+    /** Does the same, with one step for each held claim that it looks at. */
+    public @Nullable Held<H> find(Claim claim, Allowance allowance, Predicate<Held<H>> test) {
         OfShare<H> share = shares.get(claim.share());
         if (share == null) {
             return null;
         }
         for (HeldRanges<H> ranges : share.ranges) {
-            Held<H> held = ranges.find(claim.span(), test);
+            if (!allowance.take(1)) {
+                return null;
+            }
+            Held<H> held = ranges.find(claim.span(), allowance, test);
             if (held != null) {
                 return held;
             }
         }
         for (List<Held<H>> peers : share.keysWithin(claim.span())) {
             for (Held<H> held : peers) {
+                if (!allowance.take(1)) {
+                    return null;
+                }
                 if (test.test(held)) {
                     return held;
                 }
@@ -165,24 +187,31 @@ public final class ClaimTable<H> {
     }
 
     public void forEachOverlapping(Claim claim, Consumer<Held<H>> action) {
-        find(claim, held -> {
+        forEachOverlapping(claim, Allowance.UNLIMITED, action);
+    }
+
+    public void forEachOverlapping(Claim claim, Allowance allowance, Consumer<Held<H>> action) {
+        find(claim, allowance, held -> {
             action.accept(held);
             return false;
         });
     }
 
     /** Returns, of the overlapping claims that pass the test, the one whose holder comes last before the given one. */
-    public @Nullable Held<H> findLastBefore(H limit, Claim claim, Predicate<Claim> test) {
+    public @Nullable Held<H> findLastBefore(H limit, Claim claim, Allowance allowance, Predicate<Claim> test) {
         OfShare<H> share = shares.get(claim.share());
         if (share == null) {
             return null;
         }
         Held<H> last = null;
-        for (int i = countBefore(share.ranges, limit) - 1; i >= 0 && last == null; i--) {
-            last = share.ranges.get(i).find(claim.span(), held -> test.test(held.claim()));
+        for (int i = countBefore(share.ranges, limit) - 1; i >= 0 && last == null && allowance.take(1); i--) {
+            last = share.ranges.get(i).find(claim.span(), allowance, held -> test.test(held.claim()));
         }
         for (List<Held<H>> peers : share.keysWithin(claim.span())) {
-            last = later(last, lastBefore(limit, peers, test));
+            if (!allowance.take(1)) {
+                break;
+            }
+            last = later(last, lastBefore(limit, peers, allowance, test));
         }
         return last;
     }
@@ -192,8 +221,8 @@ public final class ClaimTable<H> {
         return one == null || (other != null && order.compare(other.holder(), one.holder()) > 0) ? other : one;
     }
 
-    private @Nullable Held<H> lastBefore(H limit, List<Held<H>> peers, Predicate<Claim> test) {
-        for (int i = countBefore(peers, limit) - 1; i >= 0; i--) {
+    private @Nullable Held<H> lastBefore(H limit, List<Held<H>> peers, Allowance allowance, Predicate<Claim> test) {
+        for (int i = countBefore(peers, limit) - 1; i >= 0 && allowance.take(1); i--) {
             if (test.test(peers.get(i).claim())) {
                 return peers.get(i);
             }

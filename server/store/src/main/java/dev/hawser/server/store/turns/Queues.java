@@ -31,9 +31,12 @@ final class Queues {
     final ClaimTable<Seniority> grantedLongClaims = new ClaimTable<>(Comparator.naturalOrder());
     final Set<Ticket> atFront = new LinkedHashSet<>();
 
+    final SearchRations rations;
+
     private final Function<TxId, Ticket> tickets;
 
-    Queues(Function<TxId, Ticket> tickets) {
+    Queues(Function<TxId, Ticket> tickets, SearchRations rations) {
+        this.rations = rations;
         this.tickets = tickets;
     }
 
@@ -112,14 +115,16 @@ final class Queues {
     private @Nullable Ticket nearestOlder(
             Ticket ticket, ClaimTable<Seniority> among, BiPredicate<Claim.Mode, Claim.Mode> clash) {
         ClaimTable.Held<Seniority> nearest = null;
-        for (Claim claim : ticket.claimsToLookUp(among)) {
+        SearchRations.Search search = rations.begin(ticket.owner());
+        for (Claim claim : search.toLookUp(ticket.claims(), among)) {
             // A claim that no writer would clash with has nothing to look for.
             if (clash.test(claim.mode(), Claim.Mode.WRITE)) {
                 nearest = among.later(
                         nearest,
-                        among.findLastBefore(ticket.seniority, claim, other -> clash.test(claim.mode(), other.mode())));
+                        among.findLastBefore(ticket.seniority, claim, search, other -> clash.test(claim.mode(), other.mode())));
             }
         }
+        ticket.missedRivals |= search.brokeOff();
         return nearest == null ? null : ticketOf(nearest);
     }
 
@@ -134,6 +139,10 @@ final class Queues {
             }
         }
         ticket.stage = stage;
+        if (ticket.missedRivals && ticket.isInQueues()) {
+            allClaims.remove(ticket.claims(), ticket.seniority);
+            ticket.claims = List.of();
+        }
         if (stage == Ticket.Stage.AT_FRONT) {
             atFront.add(ticket);
             frontClaims.add(ticket.claims(), ticket.seniority);

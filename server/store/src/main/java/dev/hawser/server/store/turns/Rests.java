@@ -58,14 +58,16 @@ final class Rests {
         if (running.isEmpty() || !ticket.mayBePutOff()) {
             return false;
         }
-        for (Claim claim : ticket.claimsToLookUp(restingKeys)) {
-            ClaimTable.Held<Rest> resting = restingKeys.find(claim, held -> isMeantFor(held.holder(), ticket));
+        SearchRations.Search search = queues.rations.begin(ticket.owner());
+        for (Claim claim : search.toLookUp(ticket.claims(), restingKeys)) {
+            ClaimTable.Held<Rest> resting = restingKeys.find(claim, search, held -> isMeantFor(held.holder(), ticket));
             if (resting != null) {
                 ticket.rest = resting.holder();
                 ticket.rest.putOff.add(ticket);
                 return true;
             }
         }
+        ticket.missedRivals |= search.brokeOff();
         return false;
     }
 
@@ -120,8 +122,9 @@ final class Rests {
         }
         Set<Claim> wanted = new LinkedHashSet<>();
         List<Ticket> quick = new ArrayList<>();
-        for (Claim claim : holder.claimsToLookUp(queues.allClaims)) {
-            queues.allClaims.forEachOverlapping(claim, held -> {
+        SearchRations.Search search = queues.rations.begin(holder.owner());
+        for (Claim claim : search.toLookUp(holder.claims(), queues.allClaims)) {
+            queues.allClaims.forEachOverlapping(claim, search, held -> {
                 Ticket waiter = queues.ticketOf(held);
                 if (held.claim().mode().conflictsWith(claim.mode())
                         && isSlow(holder, leaseOf(waiter))

@@ -30,14 +30,15 @@ final class Threats {
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
         Obstacle spoiled = null;
         boolean doomed = false;
-        for (Claim claim : claimsToLookUp(attempt, rivals)) {
+        SearchRations.Search search = searchFor(attempt);
+        for (Claim claim : search.toLookUp(Claim.of(attempt), rivals)) {
             if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
                 ClaimTable.Held<Seniority> older =
-                        rivals.findLastBefore(seniority, claim, turn -> spoils(claim, leavesMarks, turn));
+                        rivals.findLastBefore(seniority, claim, search, turn -> spoils(claim, leavesMarks, turn));
                 spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
             }
             if (!doomed && claim.mode() == Claim.Mode.READ) {
-                doomed = rivals.findLastBefore(seniority, claim, turn -> turn.mode() != Claim.Mode.READ) != null;
+                doomed = rivals.findLastBefore(seniority, claim, search, turn -> turn.mode() != Claim.Mode.READ) != null;
             }
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.
@@ -54,9 +55,10 @@ final class Threats {
         if (!queues.grantedLongClaims.mayMeet(attempt) || (own != null && own.hasBeenGranted())) {
             return null;
         }
-        for (Claim claim : claimsToLookUp(attempt, queues.grantedLongClaims)) {
+        SearchRations.Search search = searchFor(attempt);
+        for (Claim claim : search.toLookUp(Claim.of(attempt), queues.grantedLongClaims)) {
             ClaimTable.Held<Seniority> holder =
-                    queues.grantedLongClaims.find(claim, held -> spoils(claim, leavesMarks, held.claim()));
+                    queues.grantedLongClaims.find(claim, search, held -> spoils(claim, leavesMarks, held.claim()));
             if (holder != null) {
                 return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), holder.keySharedWith(claim));
             }
@@ -72,8 +74,9 @@ final class Threats {
                 continue;
             }
             boolean leavesMarks = admitted.leavesMarks();
-            for (Claim claim : claimsToLookUp(admitted.attempt(), queues.frontClaims)) {
-                queues.frontClaims.forEachOverlapping(claim, held -> {
+            SearchRations.Search search = searchFor(admitted.attempt());
+            for (Claim claim : search.toLookUp(Claim.of(admitted.attempt()), queues.frontClaims)) {
+                queues.frontClaims.forEachOverlapping(claim, search, held -> {
                     if (spoils(claim, leavesMarks, held.claim())) {
                         threatened.add(held.holder());
                     }
@@ -84,9 +87,8 @@ final class Threats {
     }
 
     /** Turns are only advice, so an attempt that would take too long to compare with them is taken to spoil none. */
-    private static List<Claim> claimsToLookUp(Attempt attempt, ClaimTable<Seniority> turns) {
-        List<Claim> claims = Claim.of(attempt);
-        return Effort.canSearch(turns, claims) ? claims : List.of();
+    private SearchRations.Search searchFor(Attempt attempt) {
+        return queues.rations.begin(attempt.id().owner());
     }
 
     /**

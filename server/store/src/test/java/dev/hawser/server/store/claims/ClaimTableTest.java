@@ -50,7 +50,7 @@ class ClaimTableTest {
                 }
             });
             var before =
-                    table.findLastBefore(holder, claim, other -> other.mode().conflictsWith(claim.mode()));
+                    table.findLastBefore(holder, claim, ClaimTable.Allowance.UNLIMITED, other -> other.mode().conflictsWith(claim.mode()));
             assertThat(found).isEqualTo(expected);
             assertThat(before == null ? null : before.holder()).isEqualTo(expected.lower(holder));
         }

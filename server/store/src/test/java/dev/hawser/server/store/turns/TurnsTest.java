@@ -274,19 +274,51 @@ class TurnsTest {
 
     /** Each of them alone may be compared with all the ranges. One attempt may cost 8 million comparisons. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/requests-for-turns-freeze-a-leader.md", withExceptions = AssertionError.class)
     void manyWideTicketsTogetherCostNoMoreThanAFewAttemptsMay() {
-        List<Attempt> wide = Stream.generate(this::increment).limit(10).toList();
-        wide.forEach(attempt -> queue(attempt, writesOf(attempt, attempt.id().birth() + "/", 10_000)));
-        List<Attempt> readers = queueRanges(400);
+        queueWideTicketsBesideRanges();
 
-        assertThat(10_000 * countQueued(wide) * countQueued(readers)).isLessThanOrEqualTo(32_000_000);
+        assertThat(turns.rationedSteps()).isLessThanOrEqualTo(32_000_000);
     }
 
-    private long countQueued(List<Attempt> attempts) {
-        return attempts.stream()
-                .filter(attempt -> turns.requestOf(attempt.id()) > 0)
-                .count();
+    @Test
+    void theTicketsOfAnIdentityThatHasUsedUpItsRationHoldNobodyOff() {
+        List<Attempt> wide = queueWideTicketsBesideRanges();
+        assertThat(granted).contains(wide.get(9).id());
+        Attempt victim = ofAnotherIdentity(increment());
+
+        queue(victim, writesOf(victim, wide.get(9).id().birth() + "/", 100));
+
+        assertThat(granted).contains(victim.id());
+    }
+
+    @Test
+    void queuesForOneKeyAndThoseOfOtherIdentitiesGoOnInOrderMeanwhile() {
+        queueWideTicketsBesideRanges();
+        List<Attempt> hot = Stream.generate(this::increment).limit(1_000).toList();
+        List<Attempt> others =
+                Stream.generate(() -> ofAnotherIdentity(increment())).limit(2).toList();
+        // The ranges are in another share than these.
+        hot.forEach(attempt -> queue(attempt, List.of(new Claim(99, HOT, Claim.Mode.WRITE))));
+        others.forEach(attempt -> queue(attempt, writesOf(attempt, "b", 1_000)));
+
+        assertThat(granted).contains(hot.get(0).id(), others.get(0).id());
+        assertThat(granted).doesNotContain(hot.get(999).id(), others.get(1).id());
+    }
+
+    /** The wide ones wait until the ranges are held, and are then placed anew. */
+    private List<Attempt> queueWideTicketsBesideRanges() {
+        Attempt first = increment();
+        List<Attempt> wide = Stream.generate(this::increment).limit(10).toList();
+        queue(first, wide.stream().map(attempt -> writesOf(attempt, attempt.id().birth() + "/", 1).get(0)).toList());
+        wide.forEach(attempt -> queue(attempt, writesOf(attempt, attempt.id().birth() + "/", 10_000)));
+        queueRanges(400);
+        use(first);
+        return wide;
+    }
+
+    private static Attempt ofAnotherIdentity(Attempt attempt) {
+        var id = new TxId(7, 1, attempt.id().birth());
+        return new Attempt(id, 1, attempt.rank(), attempt.snapshot(), 0, attempt.parts());
     }
 
     private static List<Claim> writesOf(Attempt attempt, String prefix, int count) {
