@@ -69,3 +69,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
 | `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. |
+| `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. |

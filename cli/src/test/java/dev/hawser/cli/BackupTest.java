@@ -38,13 +38,16 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,7 +55,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupTest {
     private static final ClusterPlan SMALL = ClusterPlan.servers(1).groups(2);
@@ -487,19 +489,32 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/deletions-prevent-backups.md", withExceptions = AssertionError.class)
     void aBackupIsTakenWhileAShareComesAndGoesBetweenAnyTwoLists() {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser application = cluster.connect();
             application.create("yard");
-            Hawser overtaken = spying(cluster.connect(), call -> {
-                if (call.equals("admin")) {
-                    application.create("call");
-                    application.delete("call");
+            Deque<CompletableFuture<Void>> calls = new ArrayDeque<>(List.of(CompletableFuture.completedFuture(null)));
+            // The program runs beside the backup, which waits for it for as long as it gets on.
+            Hawser overtaken = spying(cluster.connect(), method -> {
+                if (method.equals("admin")) {
+                    if (calls.getLast().isDone()) {
+                        calls.getLast().join();
+                        calls.add(CompletableFuture.runAsync(() -> {
+                            application.create("call");
+                            application.delete("call");
+                        }));
+                    }
+                    calls.getLast()
+                            .copy()
+                            .completeOnTimeout(null, 400, TimeUnit.MILLISECONDS)
+                            .join();
                 }
             });
 
-            assertThatCode(() -> Cut.take(overtaken, Duration.ofSeconds(2))).doesNotThrowAnyException();
+            assertThatCode(() -> Cut.take(overtaken, Duration.ofSeconds(30))).doesNotThrowAnyException();
+            assertThatCode(calls.getLast()::join)
+                    .as("the program is only delayed")
+                    .doesNotThrowAnyException();
         }
     }
 

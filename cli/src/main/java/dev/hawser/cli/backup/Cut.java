@@ -40,6 +40,9 @@ public final class Cut {
     private static final Duration PROBE_POLL = Duration.ofMillis(5);
     private static final Duration PROBE_PATIENCE = Duration.ofSeconds(1);
 
+    /** After so long without a cut, it has new creations and deletions wait. */
+    private static final Duration HOLD_AFTER = Duration.ofSeconds(1);
+
     private final Manifest manifest;
     private final List<Pages> shares;
 
@@ -63,6 +66,8 @@ public final class Cut {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
+        long holdAtNanos = listedAtNanos + HOLD_AFTER.toNanos();
+        int timesOvertaken = 0;
         while (true) {
             openMissing(hawser, listing);
             // Objects may have been moved out of a share just before it was deleted, so a cut without it must be later
@@ -97,14 +102,18 @@ public final class Cut {
             Optional<ShareCopy> doubtful =
                     copies.stream().filter(copy -> !copy.doubts().isEmpty()).findFirst();
             String obstacle;
+            boolean isOvertaken = false;
             if (!snapshot.unavailableShares().isEmpty()) {
                 obstacle = "the share " + snapshot.unavailableShares().get(0) + " is unavailable";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else if (!live(listing).allMatch(share -> holds(snapshot, share))) {
                 obstacle = "new shares are created faster than they can be opened";
+                isOvertaken = true;
             } else if (!isFresh || metDeletion) {
                 obstacle = dying.map(share -> "the deletion of the share " + share.name() + " has not finished")
                         .orElse("shares are deleted without a pause");
+                // A deletion that is stuck is no reason to keep others waiting.
+                isOvertaken = dying.isEmpty() || listing.deletions() != before.deletions();
                 if (dying.isPresent()) {
                     LockSupport.parkNanos(DYING_POLL.toNanos());
                 }
@@ -116,6 +125,9 @@ public final class Cut {
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");
+            }
+            if (isOvertaken && ++timesOvertaken > 1 && System.nanoTime() - holdAtNanos > 0) {
+                hawser.admin("hold-shares", "{}");
             }
         }
     }

@@ -184,6 +184,19 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Changes nothing. The leader that proposes it has creations and deletions of shares wait a little, so that a backup finds a cut. */
+    record HoldShares() implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(29);
+        }
+    }
+
     /** Adds a server, or notes its new address, roles or zone. */
     record Register(Member member) implements Command {
         @Override
@@ -513,6 +526,7 @@ public sealed interface Command extends Message {
             case 21 -> new FinishDelete(in.readInt());
             case 22 -> new AskDelete(in.readInt(), in.readVarint());
             case 23 -> new CallOffDelete(in.readInt());
+            case 29 -> new HoldShares();
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());

@@ -77,6 +77,12 @@ public final class Admin {
                                 Objects.toString(order.prefix(), ""),
                                 order.share(),
                                 control.paths()))));
+            case "hold-shares" ->
+                control.client()
+                        .submit(
+                                new Command.HoldShares(),
+                                answer.after(
+                                        latest -> answer.accept(new Order.Done("asked to hold", latest.version()))));
             case "drain" ->
                 submit(new Command.SetStanding(server, Standing.DRAINING), "server " + server + " is draining", call);
             case "undrain" ->

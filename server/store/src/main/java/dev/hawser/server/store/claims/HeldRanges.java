@@ -42,7 +42,9 @@ record HeldRanges<H>(H holder, List<Held<H>> ranges) implements ClaimTable.Holdi
     /** Returns the first range that overlaps the span and passes the test, or null. */
     @Nullable
     Held<H> find(Span span, ClaimTable.Allowance allowance, Predicate<Held<H>> test) {
-        for (int i = countEndedBy(span.from()); i < ranges.size() && rangeAt(i).overlaps(span) && allowance.take(1); i++) {
+        for (int i = countEndedBy(span.from());
+                i < ranges.size() && rangeAt(i).overlaps(span) && allowance.take(1);
+                i++) {
             if (test.test(ranges.get(i))) {
                 return ranges.get(i);
             }

@@ -121,7 +121,8 @@ final class Queues {
             if (clash.test(claim.mode(), Claim.Mode.WRITE)) {
                 nearest = among.later(
                         nearest,
-                        among.findLastBefore(ticket.seniority, claim, search, other -> clash.test(claim.mode(), other.mode())));
+                        among.findLastBefore(
+                                ticket.seniority, claim, search, other -> clash.test(claim.mode(), other.mode())));
             }
         }
         ticket.missedRivals |= search.brokeOff();

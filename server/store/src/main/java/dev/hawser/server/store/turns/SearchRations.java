@@ -1,10 +1,10 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.server.store.safety.Effort;
-import java.util.List;
 import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.safety.Effort;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +93,10 @@ final class SearchRations {
         /** Pays for looking up the claims, and returns them. If the table has grown too large for that, it returns none. */
         List<Claim> toLookUp(List<Claim> claims, ClaimTable<?> table) {
             if (table.isEmpty()) {
-return List.of();
-}
-            if (take(STEPS_PER_CLAIM * claims.size()) && (claims.size() <= FEW_CLAIMS || Effort.canSearch(table, claims))) {
+                return List.of();
+            }
+            if (take(STEPS_PER_CLAIM * claims.size())
+                    && (claims.size() <= FEW_CLAIMS || Effort.canSearch(table, claims))) {
                 return claims;
             }
             brokeOff = true;

@@ -6,9 +6,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
-import dev.hawser.server.store.safety.Effort;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +36,8 @@ final class Threats {
                 spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
             }
             if (!doomed && claim.mode() == Claim.Mode.READ) {
-                doomed = rivals.findLastBefore(seniority, claim, search, turn -> turn.mode() != Claim.Mode.READ) != null;
+                doomed =
+                        rivals.findLastBefore(seniority, claim, search, turn -> turn.mode() != Claim.Mode.READ) != null;
             }
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.

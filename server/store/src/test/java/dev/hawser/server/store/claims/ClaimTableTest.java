@@ -49,8 +49,11 @@ class ClaimTableTest {
                     found.add(other.holder());
                 }
             });
-            var before =
-                    table.findLastBefore(holder, claim, ClaimTable.Allowance.UNLIMITED, other -> other.mode().conflictsWith(claim.mode()));
+            var before = table.findLastBefore(
+                    holder,
+                    claim,
+                    ClaimTable.Allowance.UNLIMITED,
+                    other -> other.mode().conflictsWith(claim.mode()));
             assertThat(found).isEqualTo(expected);
             assertThat(before == null ? null : before.holder()).isEqualTo(expected.lower(holder));
         }

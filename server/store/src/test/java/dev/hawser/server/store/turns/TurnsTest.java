@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnsTest {
     private static final Key HOT = Key.of("hot");
@@ -309,7 +308,12 @@ class TurnsTest {
     private List<Attempt> queueWideTicketsBesideRanges() {
         Attempt first = increment();
         List<Attempt> wide = Stream.generate(this::increment).limit(10).toList();
-        queue(first, wide.stream().map(attempt -> writesOf(attempt, attempt.id().birth() + "/", 1).get(0)).toList());
+        queue(
+                first,
+                wide.stream()
+                        .map(attempt ->
+                                writesOf(attempt, attempt.id().birth() + "/", 1).get(0))
+                        .toList());
         wide.forEach(attempt -> queue(attempt, writesOf(attempt, attempt.id().birth() + "/", 10_000)));
         queueRanges(400);
         use(first);
