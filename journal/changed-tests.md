@@ -70,3 +70,10 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
 | `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. |
 | `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. |
+
+## Tests that failed now and then
+
+| Test | The change | Verdict |
+|---|---|---|
+| `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | Not yet read by a second person. |
+| `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | Not yet read by a second person. |

@@ -16,6 +16,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.torture.rig.Rig;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,8 +36,9 @@ class GroupWithoutMajorityTest {
                 .findFirst()
                 .orElseThrow()
                 .group();
-        String gateway = RIG.server(
-                        RIG.serversBut(victims.get(0), victims.get(1)).get(0))
+        String gateway = RIG.server(RIG.serversBut(
+                                victims.get(0), victims.get(1), groups.get(LOST).leader())
+                        .get(0))
                 .address();
         Hawser mover = RIG.connect(gateway);
         Hawser worker = RIG.connect(gateway);
@@ -46,7 +48,13 @@ class GroupWithoutMajorityTest {
         var work = new Tallies(console.open(List.of(Rig.shareIn(spared))), "work");
 
         // The majority goes in the middle of a commit with another group.
-        RIG.wiretap().loseOnly(message -> message.isReplicationOf(LOST));
+        var hasBegun = new AtomicBoolean();
+        RIG.wiretap().loseOnly(message -> {
+            if (message.isPartFor(LOST)) {
+                hasBegun.set(true);
+            }
+            return hasBegun.get() && message.isReplicationOf(LOST);
+        });
         var inFlight = mover.runAsync(BRIEFLY, move::raise);
         eventually(
                 "the spared half is in doubt",

@@ -23,7 +23,7 @@ class LargeTransactionTest {
     private static final int OBJECT_BYTES = 10 << 10;
 
     @RegisterExtension
-    static final Rig RIG = new Rig(ClusterPlan.servers(3).groups(3));
+    static final Rig RIG = Rig.withoutWiretap(ClusterPlan.servers(3).groups(3));
 
     @Test
     void eighteenMegabytesOverThreeGroupsReachAWatcherWholeAndCauseNoElection() {

@@ -32,10 +32,19 @@ public final class Rig implements BeforeAllCallback, BeforeEachCallback, AfterEa
     private int groups;
 
     public Rig(ClusterPlan plan) {
-        this.plan = plan.setting("threads.store", "1")
+        this(plan, true);
+    }
+
+    private Rig(ClusterPlan plan, boolean tapped) {
+        ClusterPlan small = plan.setting("threads.store", "1")
                 .setting("threads.gateway", "1")
-                .jvmOptions("-XX:TieredStopAtLevel=1")
-                .router(wiretap::route);
+                .jvmOptions("-XX:TieredStopAtLevel=1");
+        this.plan = tapped ? small.router(wiretap::route) : small;
+    }
+
+    /** The wiretap runs in the test's own process, whose pauses cut every link. A test that demands no election must do without it. */
+    public static Rig withoutWiretap(ClusterPlan plan) {
+        return new Rig(plan, false);
     }
 
     @Override
