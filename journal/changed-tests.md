@@ -61,6 +61,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LostMoveTest`, `OutlivedReplicaTest`, `LostFilesTest` | Their stories share helpers, and have more cases. |
 | `DeletedShareTest` and `deleted-share.test.ts` | A commit whose verdict was lost must be reported, and may no longer end unknown at once. |
 | The audit's `Aftermath`, `Service` and `DoctoredRecordTest` | Two excuses for failed calls are gone. The pilots also probe old handles. |
+| The simulation's `Port` | A share that `create` has returned after every deletion had ended must stay until the next begins. |
 | The simulation's `Model` | An abort for a guard must rest on fresh reads. |
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
 | `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. |

@@ -25,6 +25,7 @@ The clients' protocol has `Ticket`, `Confirm` and `Keep`, and `Delete` has a nam
 **Test.** `LateOrdersTest`, all of whose stories failed before the fix, and `ForcingTest.aForceThatIsHeldUpForLongIsIgnored`, which did too. `OrdersTest` and `orders.test.ts` hold the rules. The simulation's echoes and stale servers now replay orders as well.
 On real servers, the first reproductions of the late `remove`, `move` and `create` no longer show. Seeds 360557, 7104440, 7105914 and 7107619 pass, but any change to the messages makes a seed another run.
 `aDeletionThatTimedOutSparesTheShareThatAnotherProcessHasCreatedSince` was the expected failure. The two stories beside it have a creator who holds the share open, and `CrowdedOrdersTest.frequentCreationsDoNotKeepADistantDeletionOut` holds the 2 s.
+The simulation's planners are held to the same rule.
 The hostile clients now confirm their orders, or those would no longer reach the directory.
 
 **Review.** A second person found four faults, and mended them:

@@ -11,4 +11,4 @@ A session could already get four by connecting anew.
 
 **Cost.** After a second unknown outcome within 10 s, the process's commits for the rest of those 10 s are kept as long as unacknowledged ones are. A longer gap would have made that a way to fill the heaps.
 
-**Test.** `LateRefusalsTest.theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins`, which was the expected failure. `OutcomesTest`, `ids.test.ts` and `LimitsTest` hold the rules.
+**Test.** `LateRefusalsTest.theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins`, which was the expected failure. `OutcomesTest`, `ids.test.ts` and `LimitsTest` hold the rules. On a real server, the first reproduction had no refusal, and all 200 processes committed within 5 s of the spell's end.

@@ -16,4 +16,4 @@ This counts no data. A store that is restarted with less memory than its data ta
 
 **Review.** A second person reran both first reproductions on real servers. The server with 64 groups had at most 592 MB live of 2 GB, through the 852 MB that a busy machine wrote in the time allowed. `grow --groups 256` was refused, and no server died. The test of `init` failed with its check taken out.
 
-They found one more road: `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` was its expected failure, and now also demands the advice, a commit, and a recovery.
+They found one more road: `init --groups 256` on a server of 2 GB was accepted, and the two other founders, of 512 MB, died of `OutOfMemoryError` within 9 s. `BoundedMemoryTest.aFoundingStoreWithLessMemoryThanTheOthersOpensNoMoreReplicasThanFit` was its expected failure, and now also demands the advice, a commit, and a recovery. On real servers both small founders now stay up, and `status` names the memory that they need.

@@ -49,6 +49,12 @@ public final class Port {
     /** For each name, the highest generation whose deletion has been confirmed. */
     private final Map<String, Long> deletedThrough = new TreeMap<>();
 
+    private final Map<String, Integer> deletionsBegun = new TreeMap<>();
+    private final Map<String, Integer> deletionsEnded = new TreeMap<>();
+
+    /** For each name, the generation that a creation has returned after every deletion had ended, until the next one begins. */
+    private final Map<String, Long> kept = new TreeMap<>();
+
     private final Set<Integer> committed = new TreeSet<>();
     private final Map<Integer, TransactionId> unknown = new TreeMap<>();
     private final Set<Integer> expired = new TreeSet<>();
@@ -105,11 +111,19 @@ public final class Port {
 
         // A deletion whose caller gave up must have been finished by the cluster, or the name could not be used.
         List<Share> latest = cluster.await(auditor.open(names), limitMicros, "every name can be used");
+        latest.forEach(this::requireNoLateDeletion);
         for (Planner planner : planners) {
             latest.forEach(share -> planner.awaitNewsOf(share, limitMicros));
             planner.client.hawser().close();
         }
         auditor.hawser().close();
+    }
+
+    private void requireNoLateDeletion(Share created) {
+        long generation = generationOf(created);
+        Violation.require(
+                generation == kept.getOrDefault(created.name(), generation),
+                () -> "%s was deleted by a call that had ended before it was created".formatted(created));
     }
 
     private boolean isConfirmedDeleted(Share call) {
@@ -182,9 +196,9 @@ public final class Port {
         private void create(String name) {
             long goneBefore = deletedThrough.getOrDefault(name, -1L);
             if (client.hawser().snapshot().holds(name) || !creating.add(name)) {
-                // An open of a share that the process already has is answered from its copy.
                 return;
             }
+            int endedBefore = deletionsEnded.getOrDefault(name, 0);
             callsUnderWay++;
             client.when(client.hawser().createAsync(List.of(name)), (shares, failure) -> {
                 callsUnderWay--;
@@ -197,6 +211,10 @@ public final class Port {
                 Violation.require(
                         generation > goneBefore,
                         () -> "%s opened generation %d of %s after it was deleted".formatted(client, generation, name));
+                if (deletionsBegun.getOrDefault(name, 0) == endedBefore) {
+                    requireNoLateDeletion(shares.get(0));
+                    kept.put(name, generation);
+                }
                 calls.put(name, shares.get(0));
             });
         }
@@ -204,8 +222,11 @@ public final class Port {
         /** Whatever share the call finds under the name, the one that this process had is gone when it returns. */
         private void delete(Share call) {
             callsUnderWay++;
+            deletionsBegun.merge(call.name(), 1, Integer::sum);
+            kept.remove(call.name());
             client.when(client.hawser().deleteAsync(call.name()), (found, failure) -> {
                 callsUnderWay--;
+                deletionsEnded.merge(call.name(), 1, Integer::sum);
                 PriorityQueue<Long> unanswered =
                         unansweredDeletions.computeIfAbsent(call.name(), name -> new PriorityQueue<>());
                 if (failure instanceof UnavailableException) {
