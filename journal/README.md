@@ -107,3 +107,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [balancing](balancing.md) | How are shares, leaders and replicas spread by their load, without ever going round in circles? |
 | [growth](growth.md) | What work grows with the whole cluster, and what became of the runs at four times the port? |
 | [store-cost](store-cost.md) | Where does a store spend its time and memory on a commit, and how much of that could be saved? |
+| [small-heaps](small-heaps.md) | Does the live heap of the smallest servers level off under steady load, with slow subscribers and a lost group? |

@@ -149,7 +149,7 @@ public final class Server {
                 paths,
                 catalog,
                 settings.store(),
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new MemoryBudget(heap::roomForWork),
                 heap,
                 world.meters());
         ReplicaHost host = self.store() ? openLogs(settings, world) : null;
@@ -379,6 +379,11 @@ public final class Server {
         diskHangs = hangs;
     }
 
+    /** See {@link Heap#roomForArrivals}. Any thread may call it. */
+    public long roomForArrivals() {
+        return heap.roomForArrivals();
+    }
+
     private void watchHeap() {
         heap.noteGateway(gateway == null ? 0 : gateway.dataBytes());
         Heap.Report report = heap.report();
@@ -391,6 +396,7 @@ public final class Server {
             }
         }
         heap.setClusterLevel(control.paths().fullestHeap(heapLevel));
+        heap.shareWorkWith(control.paths().rooms());
     }
 
     private boolean isDiskWorking() {

@@ -54,7 +54,8 @@ class PeerCertificatesTest {
         var noLanes = new Lanes(List.of(), (lane, link) -> {
             throw new AssertionError();
         });
-        new Port(config, loops.get(0), new Port.Services(mesh, noLanes, tls, true, Port.PATIENCE));
+        new Port(
+                config, loops.get(0), new Port.Services(mesh, noLanes, tls, true, Port.PATIENCE, () -> Long.MAX_VALUE));
     }
 
     @AfterEach

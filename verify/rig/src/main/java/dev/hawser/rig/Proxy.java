@@ -80,7 +80,7 @@ public final class Proxy implements AutoCloseable {
     }
 
     /** Limits what each connection carries in each direction. With 0 there is no limit. */
-    void throttle(int bytesPerSecond) {
+    public void throttle(int bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
     }
 

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  *
  * <p>What must be kept is counted as <em>data</em>: objects, the gateway's copies of them, and <em>history</em>, which is the outcomes and
  * deletes that replicas must remember for a time. As data grows, ever more work is refused. What may be dropped, such as logs and the tails
- * of feeds, gets a fixed part of the heap, however many replicas share that.
+ * of feeds, gets a fixed part of the heap, however many replicas share that. Work in progress gets a part of what the data leaves.
  *
  * <p>Data is counted, and not read off the collector. What a collector reports includes garbage that it has not got round
  * to, so it would refuse writes that fit, and go on refusing after a delete.
@@ -26,11 +26,29 @@ public final class Heap {
     /** Every write leaves history, so that goes on growing in a full heap. It may take this much, and more while the objects leave room. */
     private static final int HISTORY_PERCENT = 10;
 
-    /** Deletes and resolves leave history too. They go on for this much longer than other writes. */
-    private static final int RESERVE_PERCENT = 5;
+    /** Deletes and resolves leave history too. They go on until it is this much over its limit, and resolves the longest. */
+    private static final int DELETES_PERCENT = 5;
 
-    /** A gateway's copies, the old ones for slow links included, may take the data up to this. */
+    private static final int ADMINS_DELETES_PERCENT = 7;
+    private static final int RESOLVES_PERCENT = 10;
+
+    /** Work in progress gets what the data leaves of this. The rest is for the fixed parts, the server itself and the collector. */
+    private static final int WORK_PERCENT = 65;
+
+    /** On its way from a packet through a log and a feed into frames, a commit was seen to be in one heap so many times at once. */
+    private static final int COPIES_OF_WORK = 8;
+
+    /** A full cluster must still take deletes, and a write of the largest object. */
+    private static final long LEAST_WORK_BYTES = 4 << 20;
+
+    /** A gateway's copies may take the data up to this. */
     private static final int COPIES_PERCENT = 70;
+
+    /** The old copies for slow links give way sooner. */
+    private static final int OLD_COPIES_PERCENT = 60;
+
+    /** A copy lags behind its replica, and so may be larger by this much. */
+    private static final int LAG_PERCENT = 3;
 
     private static final int LOGS_PERCENT = 8;
     private static final int FEEDS_PERCENT = 6;
@@ -43,8 +61,12 @@ public final class Heap {
         FULL,
         /** All writes but deletes are refused, until some history has expired. */
         OVERFULL,
-        /** Only admins may still delete and resolve. */
-        EXHAUSTED;
+        /** Only admins may still delete. */
+        EXHAUSTED,
+        /** Nobody may delete. What room is left is for resolves. */
+        ONLY_RESOLVES,
+        /** Nothing is taken that leaves history. */
+        CLOSED;
 
         public boolean isAtLeast(Level other) {
             return compareTo(other) >= 0;
@@ -64,8 +86,10 @@ public final class Heap {
         public Level level() {
             long lastingPercent = percentOf(dataBytes - historyBytes - copyBytes);
             long excessPercent = percentOf(historyBytes) - HISTORY_PERCENT - Math.max(0, FULL_PERCENT - lastingPercent);
-            if (excessPercent >= 0) {
-                return excessPercent >= RESERVE_PERCENT ? Level.EXHAUSTED : Level.OVERFULL;
+            if (excessPercent >= ADMINS_DELETES_PERCENT) {
+                return excessPercent >= RESOLVES_PERCENT ? Level.CLOSED : Level.ONLY_RESOLVES;
+            } else if (excessPercent >= 0) {
+                return excessPercent >= DELETES_PERCENT ? Level.EXHAUSTED : Level.OVERFULL;
             } else if (percentOf(dataBytes) >= FULL_PERCENT) {
                 return Level.FULL;
             }
@@ -78,7 +102,10 @@ public final class Heap {
                 case ROOMY, NEARLY_FULL ->
                     "and from %d%% writes that would grow the data will be refused".formatted(FULL_PERCENT);
                 case FULL -> "so writes that would grow the data are refused";
-                case OVERFULL, EXHAUSTED -> "so all writes but deletes are refused";
+                case OVERFULL -> "so all writes but deletes are refused";
+                case EXHAUSTED -> "so all writes but the deletes of admins are refused";
+                case ONLY_RESOLVES -> "so all writes are refused";
+                case CLOSED -> "so all writes and resolves are refused";
             };
             String history = percentOf(historyBytes) < HISTORY_PERCENT
                     ? ""
@@ -99,6 +126,8 @@ public final class Heap {
     private final Map<Integer, Use> useByReplica = new ConcurrentHashMap<>();
     private volatile long gatewayBytes;
     private volatile Level clusterLevel = Level.ROOMY;
+    private volatile long workBytes = MemoryBudget.MOST_BYTES;
+    private volatile long arrivingBytes = Long.MAX_VALUE;
 
     /** Makes the account of a heap in which even an empty replica takes so many bytes. */
     public Heap(long heapBytes, boolean hasGateway, long bytesPerReplica) {
@@ -148,7 +177,33 @@ public final class Heap {
 
     /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own shares fit. */
     public long roomForCopies() {
-        return Math.max(part(COPIES_PERCENT) - replicaBytes(), sum(Use::objectBytes) + sum(Use::historyBytes));
+        return Math.max(part(COPIES_PERCENT) - replicaBytes(), sum(Use::objectBytes) + part(LAG_PERCENT));
+    }
+
+    /** Returns how much the gateway's copies may take together with the old ones. It may be negative. */
+    public long roomWithOldCopies() {
+        return part(OLD_COPIES_PERCENT) - replicaBytes();
+    }
+
+    /** Returns the limit of each budget for work in progress. A commit passes through many servers, so the tightest sets it for all. */
+    public long roomForWork() {
+        return workBytes;
+    }
+
+    /** Takes what the running servers have last said of their heaps, this one included. */
+    public void shareWorkWith(List<Room> rooms) {
+        long freeBytes = rooms.stream().mapToLong(Heap::freeForWork).min().orElse(Long.MAX_VALUE);
+        workBytes = Math.max(LEAST_WORK_BYTES, Math.min(MemoryBudget.MOST_BYTES, freeBytes / COPIES_OF_WORK));
+        arrivingBytes = 2 * Math.max(LEAST_WORK_BYTES, freeForWork(room()) / COPIES_OF_WORK);
+    }
+
+    /** Returns how much the clients' messages may take while they arrive. It is more than a commit may, so that most get a clear refusal. */
+    public long roomForArrivals() {
+        return arrivingBytes;
+    }
+
+    private static long freeForWork(Room room) {
+        return room.heapBytes() / 100 * WORK_PERCENT - room.dataBytes();
     }
 
     /** Returns how long each replica's log may grow, unless its data is so large that a longer one has been counted. */

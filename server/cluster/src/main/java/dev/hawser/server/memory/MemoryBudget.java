@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Limits the memory that clients' work in progress holds in a gateway, or in a server's leaders. Any thread may use it.
@@ -17,15 +18,20 @@ public final class MemoryBudget {
      * The largest attempt takes 48 MB, and must fit into half. The limit does not grow with the heap, because it also
      * bounds how much work a small attempt can find ahead of it.
      */
-    public static final long DEFAULT_BYTES = 128 << 20;
+    public static final long MOST_BYTES = 128 << 20;
 
     private static final int ROOM_LEFT_IN_OWN_SIZES = 1_024;
 
-    private final long limitBytes;
+    private final LongSupplier limitBytes;
     private final Map<Object, Long> bytesByHolder = new HashMap<>();
     private long takenBytes;
 
     public MemoryBudget(long limitBytes) {
+        this(() -> limitBytes);
+    }
+
+    /** Makes a budget whose limit moves, as {@link Heap#roomForWork} does. */
+    public MemoryBudget(LongSupplier limitBytes) {
         this.limitBytes = limitBytes;
     }
 
@@ -33,11 +39,19 @@ public final class MemoryBudget {
     public synchronized boolean tryTake(Object holder, long bytes) {
         long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + bytes;
         long mustLeaveBytes = Math.min(ownBytes, ROOM_LEFT_IN_OWN_SIZES * bytes);
-        if (takenBytes + bytes + mustLeaveBytes > limitBytes) {
+        if (takenBytes + bytes + mustLeaveBytes > limitBytes.getAsLong()) {
             return false;
         }
-        bytesByHolder.put(holder, ownBytes);
-        takenBytes += bytes;
+        take(holder, bytes);
+        return true;
+    }
+
+    /** Takes room for work that a gateway has let in. The limit may have fallen since, so any size passes while nothing else is held. */
+    public synchronized boolean tryTakeAdmitted(Object holder, long bytes) {
+        if (takenBytes > 0) {
+            return tryTake(holder, bytes);
+        }
+        take(holder, bytes);
         return true;
     }
 
@@ -50,5 +64,10 @@ public final class MemoryBudget {
             bytesByHolder.put(holder, ownBytes - bytes);
         }
         takenBytes -= bytes;
+    }
+
+    private void take(Object holder, long bytes) {
+        bytesByHolder.merge(holder, bytes, Long::sum);
+        takenBytes += bytes;
     }
 }

@@ -285,6 +285,11 @@ public final class Paths implements Mesh {
         return heard == null ? Room.BOUNDLESS : heard.heartbeat().room();
     }
 
+    /** Returns that for all servers. */
+    public List<Room> rooms() {
+        return peers.keySet().stream().map(this::roomOf).toList();
+    }
+
     /** Tells whether the server is up, and its heap is far from full. */
     public boolean isRoomy(int server) {
         Heard heard = ifUp(server);

@@ -14,6 +14,11 @@ import java.util.Iterator;
  * @param deletes the keys that were deleted above the horizon, each with the time of that
  */
 public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWrite, long horizon) {
+    /** Returns the copy as if it had forgotten all its deletes. */
+    public ShareCopy withoutDeletes() {
+        return deletes.size() == 0 ? this : new ShareCopy(objects, Tree.empty(), lastWrite, lastWrite);
+    }
+
     /** Encodes the copy bit by bit, into at least one chunk. A chunk exceeds the size by one object at most. */
     public Chunks chunks(int chunkBytes) {
         return chunksAfter(0, chunkBytes);

@@ -32,6 +32,15 @@ class MemoryBudgetTest {
         assertThat(takeAll("first", 16 * MB)).isOne();
     }
 
+    @Test
+    void admittedWorkThatNoLongerFitsPassesOnceNothingElseIsHeld() {
+        budget.tryTake("first", MB);
+        assertThat(budget.tryTakeAdmitted("second", 100 * MB)).isFalse();
+
+        budget.giveBack("first", MB);
+        assertThat(budget.tryTakeAdmitted("second", 100 * MB)).isTrue();
+    }
+
     private int takeAll(String holder, long bytes) {
         int pieces = 0;
         while (budget.tryTake(holder, bytes)) {

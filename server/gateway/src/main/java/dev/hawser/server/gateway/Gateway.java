@@ -58,10 +58,10 @@ public final class Gateway {
                 new AccessLog(LoggerFactory.getLogger(AccessLog.class), meters, hubLoop::nowMicros),
                 hub,
                 reception,
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new MemoryBudget(heap::roomForWork),
                 new OldCopies(() -> roomForOldCopies(settings, heap)),
                 heap,
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new MemoryBudget(heap::roomForWork),
                 new SeniorReaders(),
                 new AtomicLong(),
                 loads);
@@ -136,7 +136,7 @@ public final class Gateway {
     /** Old copies get what the present ones leave, but some room however full the heap is. */
     private long roomForOldCopies(GatewaySettings settings, Heap heap) {
         long mostBytes = settings.oldCopiesBytes();
-        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomForCopies() - hub.baseBytes()));
+        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes()));
     }
 
     private GatewayReport reportOnHub() {

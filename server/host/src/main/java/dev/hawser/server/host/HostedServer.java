@@ -87,7 +87,8 @@ public final class HostedServer {
         keep(opened, () -> await(server.halt()));
 
         var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);
-        var services = new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE);
+        var services =
+                new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server::roomForArrivals);
         Port port = keep(opened, new Port(config, world.networkLoop(), services));
         if (tls != null) {
             warnOfExpiry(tls.expiry(), world.networkLoop());

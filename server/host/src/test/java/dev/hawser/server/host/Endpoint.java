@@ -42,7 +42,10 @@ public final class Endpoint implements AutoCloseable {
         mesh = new NettyMesh(config, loops.get(0), tls);
         loops.subList(1, 3).forEach(mesh::addLoop);
         var lanes = new Lanes(config.gateway() ? loops.subList(1, 3) : List.of(), (lane, link) -> new Echo(link));
-        port = new Port(config, loops.get(0), new Port.Services(mesh, lanes, tls, false, Duration.ofSeconds(2)));
+        port = new Port(
+                config,
+                loops.get(0),
+                new Port.Services(mesh, lanes, tls, false, Duration.ofSeconds(2), () -> Long.MAX_VALUE));
     }
 
     public String address() {

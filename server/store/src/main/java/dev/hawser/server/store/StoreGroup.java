@@ -98,10 +98,10 @@ public final class StoreGroup {
         var gauge = new AgeGauge(context.settings());
         aging = context.loop()
                 .every(
-                        gauge.periodMicros(),
+                        context.settings().agingPeriodMicros(),
                         () -> context.sendToGroup(
                                 context.group(),
-                                gauge.sample(context.nowMicros(), state.settled(), canIdsBeResolved())));
+                                gauge.sample(context.nowMicros(), state.settled(), state.ages(), canIdsBeResolved())));
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
     }
 

@@ -63,4 +63,9 @@ public record StoreSettings(
             /* restFactor= */ 2,
             /* feedTailBytes= */ 8 << 20,
             /* chunkBytes= */ 512 << 10);
+
+    /** Returns how often a replica looks at the age of its outcomes. */
+    public long agingPeriodMicros() {
+        return Math.max(Micros.ofMillis(100), Math.min(Micros.ofSeconds(5), shortRetentionMicros / 64));
+    }
 }

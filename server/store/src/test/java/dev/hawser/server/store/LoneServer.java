@@ -32,7 +32,7 @@ public final class LoneServer implements Mesh, Roster {
                 new Paths(this, loop::nowMicros, Silence.SHIPPED),
                 this,
                 StoreSettings.DEFAULT,
-                new MemoryBudget(MemoryBudget.DEFAULT_BYTES),
+                new MemoryBudget(MemoryBudget.MOST_BYTES),
                 Heap.boundless(),
                 new Trace(loop, Meters.NONE));
     }

@@ -8,6 +8,7 @@ import dev.hawser.Resolution;
 import dev.hawser.SharedCounter;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.admin.ClusterStatus;
@@ -26,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
@@ -122,7 +122,11 @@ class BoundedMemoryTest {
         for (int bursts = 0; bursts < 500 && last instanceof Outcome.Committed<?>; bursts++) {
             IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
             last = run(story, office, tx -> counter.add(tx, 1));
+            // The heap is a thousandth of the least real one. Unpaced, the writes of two heartbeats would fill 40% of
+            // it.
+            story.passMillis(50);
         }
+        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan((256 << 10) * 2 / 3);
 
         assertThat(last).isInstanceOf(Outcome.Refused.class).asString().contains("full of recent outcomes");
         assertThat(status(story, office).problems()).singleElement().asString().contains("expire by themselves");
@@ -172,11 +176,8 @@ class BoundedMemoryTest {
         assertThat(store.liveBytes()).as("beside 100 KB of data").isLessThan(HEAP_BYTES);
     }
 
-    /** Real servers die under this load, though the live heap that was sampled on one fitted. A collector needs room too. */
+    /** Real servers died under this load, though the live heap that was sampled on one fitted. A collector needs room too. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/remembered-deletes-overrun-a-full-heap.md",
-            withExceptions = AssertionError.class)
     void deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector() {
         ReplicationSettings longLogs = ReplicationSettings.defaults().withSizes(64 << 10, 32 << 10);
         var story = new Scenario(with(
@@ -202,7 +203,6 @@ class BoundedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/ledgers-are-not-counted.md", withExceptions = AssertionError.class)
     void theOutcomesOfScriptsThatOnlyDeleteFitInAClusterWithoutTokens() {
         var story = new Scenario(small());
         int heapBytes = 256 << 10;
@@ -222,7 +222,92 @@ class BoundedMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/ledgers-are-not-counted.md", withExceptions = AssertionError.class)
+    void resolvesGoOnAfterTheLastDeleteIsRefusedAndAreBoundedToo() {
+        var story = new Scenario(small());
+        int heapBytes = 256 << 10;
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), heapBytes);
+        SimulatedClient office = story.connect();
+        TransactionId id = null;
+        for (int scripts = 0; id == null; scripts++) {
+            Violation.require(scripts < 1_000, () -> "deletes are never refused");
+            SimulatedClient script = story.connect();
+            SharedMap<String, String> jobs = script.share("share0").map("jobs", String.class);
+            Outcome<?> outcome = run(story, script, tx -> jobs.delete(tx, "job"));
+            id = outcome instanceof Outcome.Refused<?> ? outcome.id() : null;
+            script.hawser().close();
+            story.passMillis(50);
+        }
+        assertThat(story.await(office.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
+
+        for (int origin = 1; origin <= 300; origin++) {
+            var unused = office.hawser().resolveAsync(new TransactionId(id.owner(), origin, id.birth()));
+            story.passMillis(50);
+        }
+
+        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3);
+    }
+
+    @Test
+    void commitsInProgressTakeOnlyAPartOfWhatTheDataLeavesOfTheSmallestHeap() {
+        var story = new Scenario(small());
+        shrinkHeap(story, story.cluster.stores().get(0), 64 << 20);
+        SimulatedClient office = story.connect();
+
+        assertThat(run(story, office, tx -> fill(office, tx, "share0", 0, 5_000)))
+                .isInstanceOf(Outcome.Refused.class)
+                .asString()
+                .contains("too large for the memory");
+        assertThat(run(story, office, tx -> fill(office, tx, "share0", 0, 2_000)))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGatewayOfAClusterThatIsShortOfMemoryIsNotSentTheRememberedDeletes() {
+        var story = new Scenario(small());
+        shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+        SharedMap<String, String> jobs = office.share("share0").map("jobs", String.class);
+        for (int next = 0; next < 15; next++) {
+            String suffix = "/%03d".formatted(next) + "x".repeat(900);
+            run(story, office, tx -> {
+                jobs.keys(tx).forEach(key -> jobs.delete(tx, key));
+                IntStream.range(0, 100).forEach(job -> jobs.put(tx, job + suffix, ""));
+            });
+        }
+
+        SimulatedServer gateway = shrinkHeap(story, story.gateway(), 1 << 20);
+
+        assertThat(run(story, office, tx -> assertThat(jobs.keys(tx)).hasSize(100)))
+                .isInstanceOf(Outcome.Committed.class);
+        story.connect();
+        assertThat(story.await(gateway.report()).heap().dataBytes()).isLessThan(200 << 10);
+    }
+
+    @Test
+    void outcomesAreKeptForTheirRetentionThoughOneClockIsFastAndServersAreRestarted() {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        var story = new Scenario(Shapes.of(
+                Shape.plain(3, 3, 1),
+                1,
+                500,
+                Shapes.store(Micros.ofSeconds(40), usual.deleteRetentionMicros(), usual.chunkBytes())));
+        SimulatedClient office = story.connect();
+        TransactionId id = run(story, office, tx -> {}).id();
+        story.cluster.stores().get(0).setClockRate(3);
+
+        for (int restarts = 1; restarts <= 8; restarts++) {
+            story.cluster.stores().forEach(SimulatedServer::kill);
+            story.cluster.stores().forEach(SimulatedServer::start);
+            story.passMillis(13_000);
+            if (restarts == 3) {
+                assertThat(story.await(office.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
+            }
+        }
+
+        assertThat(story.await(office.hawser().resolveAsync(id))).isInstanceOf(Resolution.Expired.class);
+    }
+
+    @Test
     void outcomesExpireThoughTheirServerIsRestartedOften() {
         StoreSettings usual = StoreSettings.DEFAULT;
         var story = new Scenario(Shapes.of(

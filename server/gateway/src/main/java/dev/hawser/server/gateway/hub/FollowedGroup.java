@@ -63,6 +63,7 @@ final class FollowedGroup {
     private final Loop loop;
     private final GroupProgress progress;
     private final TailFolder folder;
+    private final CopyRoom room;
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
@@ -92,6 +93,7 @@ final class FollowedGroup {
         this.settings = settings;
         this.progress = progress;
         this.folder = folder;
+        this.room = room;
         this.cursor = new FeedCursor(leader, loop.random().nextLong(1L << 62));
         this.loop = loop;
         this.copier = new Copier(loop, leader, room, this::onLoaded, this::onNoRoom);
@@ -354,9 +356,10 @@ final class FollowedGroup {
         owner.onNoRoom();
     }
 
-    /** Returns about how much of the heap the copies take that have come in part. */
+    /** Returns about how much of the heap the copies take that have come in part, with the entries that wait for them. */
     long arrivingBytes() {
-        return copier.heldBytes();
+        return copier.heldBytes()
+                + shares.values().stream().mapToLong(HeldShare::earlyBytes).sum();
     }
 
     private long closedTimeOf(HeldShare share) {
@@ -418,7 +421,7 @@ final class FollowedGroup {
             folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
         } else if (share.tap().lacksRoom()) {
             load(share.tap());
-        } else if (isOverfull(share)) {
+        } else if (isOverfull(share, limitBytes)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());
         }
@@ -434,7 +437,7 @@ final class FollowedGroup {
         return true;
     }
 
-    private static boolean isOverfull(HeldShare share) {
-        return share.entryBytes() > TailPolicy.HARD_LIMIT_BYTES;
+    private boolean isOverfull(HeldShare share, int limitBytes) {
+        return share.entryBytes() > (room.isOverdrawn() ? limitBytes : TailPolicy.HARD_LIMIT_BYTES);
     }
 }

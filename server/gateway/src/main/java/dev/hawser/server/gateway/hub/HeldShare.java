@@ -206,6 +206,11 @@ final class HeldShare {
         return base != null && base.deletes().size() > 0;
     }
 
+    /** Returns the size of the entries that wait for the copy. */
+    long earlyBytes() {
+        return discarded ? 0 : earlyBytes;
+    }
+
     /** Returns the size of the entries that are not in the base. */
     long entryBytes() {
         return earlyBytes + tail.byteCount();

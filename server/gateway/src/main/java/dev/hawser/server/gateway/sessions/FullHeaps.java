@@ -17,6 +17,10 @@ final class FullHeaps {
             Problem.Code.OVERLOADED,
             "the cluster's memory is full of recent outcomes and deletes, and it has room again once some have expired");
 
+    private static final Problem TOO_LARGE = new Problem(
+            Problem.Code.OVERLOADED,
+            "the commit is too large for the memory that some server has left; split it, or raise the servers' 'memory'");
+
     private final Heap heap;
 
     FullHeaps(Heap heap) {
@@ -25,18 +29,23 @@ final class FullHeaps {
 
     @Nullable
     Problem problemWith(Attempt attempt, Identity identity) {
-        if (!heap.clusterLevel().isAtLeast(Heap.Level.OVERFULL) || attempt.writesNothing()) {
+        if (attempt.heldBytes() > heap.roomForWork() / 2) {
+            return TOO_LARGE;
+        }
+        Heap.Level level = heap.clusterLevel();
+        if (!level.isAtLeast(Heap.Level.OVERFULL) || attempt.writesNothing()) {
             return null;
         }
         boolean onlyDeletes = attempt.parts().stream()
                 .flatMap(part -> part.writes().stream())
                 .allMatch(write -> write instanceof Change.Delete || write instanceof Write.Unplace);
-        return onlyDeletes ? problemWithFence(identity) : NO_ROOM;
+        Heap.Level stopsDeletes = identity.isAdmin() ? Heap.Level.ONLY_RESOLVES : Heap.Level.EXHAUSTED;
+        return onlyDeletes && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
     }
 
-    /** Returns why the identity may not resolve or adopt an id now, or null. */
+    /** Returns why no id may be resolved or adopted now, or null. */
     @Nullable
-    Problem problemWithFence(Identity identity) {
-        return heap.clusterLevel() == Heap.Level.EXHAUSTED && !identity.isAdmin() ? NO_ROOM : null;
+    Problem problemWithFence() {
+        return heap.clusterLevel() == Heap.Level.CLOSED ? NO_ROOM : null;
     }
 }

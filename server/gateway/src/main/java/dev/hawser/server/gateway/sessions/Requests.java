@@ -251,7 +251,7 @@ final class Requests {
 
     private boolean admitFence(int request, int bytes, @Nullable Problem problem) {
         Identity identity = caller.identity();
-        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence(identity);
+        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence();
         return admit(
                 request, bytes, refusal != null ? refusal : services.origins().chargeFence(identity));
     }

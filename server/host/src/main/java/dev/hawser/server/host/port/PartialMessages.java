@@ -4,19 +4,20 @@ import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Limits the bytes of the large messages that are still arriving at a port. To make room it closes the connection with the oldest
  * message of whoever holds the most, so nobody can make the messages of others fail by leaving some half sent. Any thread may call it.
  */
 final class PartialMessages {
-    private final long maxBytes;
+    private final LongSupplier maxBytes;
     private final Map<Channel, Partial> oldestFirst = new LinkedHashMap<>();
     private long totalBytes;
 
     private record Partial(Object holder, long bytes) {}
 
-    PartialMessages(long maxBytes) {
+    PartialMessages(LongSupplier maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -24,7 +25,7 @@ final class PartialMessages {
     synchronized void grow(Channel channel, Object holder, long bytes) {
         Partial before = oldestFirst.put(channel, new Partial(holder, bytes));
         totalBytes += bytes - (before == null ? 0 : before.bytes);
-        while (totalBytes > maxBytes) {
+        while (totalBytes > maxBytes.getAsLong()) {
             Channel victim = oldestOfLargestHolder();
             end(victim);
             victim.close();

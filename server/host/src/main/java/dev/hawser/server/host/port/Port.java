@@ -17,6 +17,7 @@ import io.netty.channel.ChannelOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,15 @@ public final class Port implements AutoCloseable {
      * What is behind the port.
      *
      * @param anyOrigin whether web pages from other machines may connect
+     * @param roomForArrivals how much of the heap is left for messages that have come in part
      */
     public record Services(
-            NettyMesh mesh, Lanes lanes, @Nullable ServerTls tls, boolean anyOrigin, Duration patience) {}
+            NettyMesh mesh,
+            Lanes lanes,
+            @Nullable ServerTls tls,
+            boolean anyOrigin,
+            Duration patience,
+            LongSupplier roomForArrivals) {}
 
     private final Services services;
     private final List<NettyLoop> loops;
@@ -49,7 +56,7 @@ public final class Port implements AutoCloseable {
         this.loops = services.lanes().loops().isEmpty()
                 ? List.of(loop)
                 : services.lanes().loops();
-        this.quota = new PortQuota(config.maxConnections(), loops.size());
+        this.quota = new PortQuota(config.maxConnections(), loops.size(), services.roomForArrivals());
         listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
         listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
         listener.pipeline().addLast(new Acceptor());

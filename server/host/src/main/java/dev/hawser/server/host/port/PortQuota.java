@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongSupplier;
 
 /** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
 final class PortQuota {
@@ -15,14 +16,16 @@ final class PortQuota {
     private static final int HEAP_SHARE_FOR_PARTIAL_MESSAGES = 8;
 
     private final int maxClients;
-    private final PartialMessages partialMessages = new PartialMessages(Math.max(
-            2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES));
+    private final PartialMessages partialMessages;
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> silentClients = new LinkedHashSet<>();
     private final AtomicIntegerArray loadByLane;
 
-    PortQuota(int maxClients, int lanes) {
+    PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals) {
+        long mostBytes = Math.max(
+                2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
+        this.partialMessages = new PartialMessages(() -> Math.min(mostBytes, roomForArrivals.getAsLong()));
         this.maxClients = maxClients;
         this.loadByLane = new AtomicIntegerArray(lanes);
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class PartialMessagesTest {
     @Test
     void whoeverHoldsTheMostMakesRoomThoughAnotherAsksLastAndHasTheOldestMessage() {
-        var partial = new PartialMessages(100);
+        var partial = new PartialMessages(() -> 100);
         List<Channel> channels = Stream.<Channel>generate(() -> new EmbeddedChannel(DefaultChannelId.newInstance()))
                 .limit(4)
                 .toList();

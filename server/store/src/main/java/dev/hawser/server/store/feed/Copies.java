@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.shares.ShareCopy;
@@ -78,11 +79,17 @@ public final class Copies {
             long index = state.index();
             open(
                     ask.copy(),
-                    state.share(ask.share()).freeze(),
+                    copyForHub(ask.share()),
                     0,
                     (number, last, data) -> context.sendToHub(
                             server, new ToHub.CopyChunk(group, ask.copy(), number, last, index, Slice.of(data))));
         }
+    }
+
+    /** Remembered deletes may far outweigh the objects, and a hub needs them only to spare a late process a fresh copy. */
+    private ShareCopy copyForHub(int share) {
+        ShareCopy copy = state.share(share).freeze();
+        return context.heap().clusterLevel() == Heap.Level.ROOMY ? copy : copy.withoutDeletes();
     }
 
     /** Takes a request from the leader of a move's target. */

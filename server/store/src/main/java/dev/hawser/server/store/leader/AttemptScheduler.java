@@ -207,7 +207,8 @@ final class AttemptScheduler {
 
     /** Takes memory for the attempt, if there is any. One that finds none is dropped, and its lane repeats it. */
     private boolean tryHold(Attempt attempt) {
-        return !batcher.isFull() && context.memory().tryTake(attempt.id().owner(), attempt.heldBytes());
+        return !batcher.isFull()
+                && context.memory().tryTakeAdmitted(attempt.id().owner(), attempt.heldBytes());
     }
 
     private void release(Attempt attempt) {

@@ -11,10 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Decides what the group may forget: old deletes by cluster time, and old outcomes only with much more care. */
 final class Forgetting {
+    /** Each advance of the logged ages loses up to two periods, so they are not advanced in every one. */
+    private static final int PERIODS_PER_ADVANCE = 8;
+
     private final GroupContext context;
     private final GroupState state;
     private final Replica replica;
@@ -26,8 +30,14 @@ final class Forgetting {
         this.replica = replica;
     }
 
-    void onAged(int server, ToGroup.Aged aged) {
+    /** Takes a replica's report, and returns an advance of the logged ages if one is due. */
+    Optional<Command.Age> onAged(int server, ToGroup.Aged aged) {
         agedByServer.put(server, aged);
+        long clockMicros = state.ages().clockMicros();
+        long passedMicros = agedOnMajority(each -> each.clockMicros() == clockMicros ? each.sinceMicros() : 0L);
+        return passedMicros >= PERIODS_PER_ADVANCE * context.settings().agingPeriodMicros()
+                ? Optional.of(new Command.Age(clockMicros, passedMicros, state.settled()))
+                : Optional.empty();
     }
 
     /** Takes the time after which a move still needs the deletes. */

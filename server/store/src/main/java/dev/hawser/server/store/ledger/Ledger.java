@@ -182,7 +182,14 @@ public final class Ledger {
 
     private List<Verdict> verdictsOn(TxId id) {
         OriginLog log = logs.get(Origin.of(id));
-        return log == null ? List.of() : log.find(id.birth());
+        if (log == null) {
+            return List.of();
+        }
+        // A search may build an index.
+        heldBytes -= log.heldBytes();
+        List<Verdict> verdicts = log.find(id.birth());
+        heldBytes += log.heldBytes();
+        return verdicts;
     }
 
     private OriginLog add(TxId id, Verdict verdict) {

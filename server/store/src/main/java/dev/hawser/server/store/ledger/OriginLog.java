@@ -26,6 +26,7 @@ final class OriginLog {
     /** One for each run of {@link Shelf#BLOCKS} sealed blocks, as far as searches have needed them. */
     private List<Shelf> shelves = List.of();
 
+    private long shelfBytes;
     private long vainDecodings;
     private long highestBirth;
     private long heardThrough;
@@ -35,7 +36,10 @@ final class OriginLog {
         if (filling == null && sealed.isEmpty()) {
             return 0;
         }
-        return HELD_BYTES + (long) sealed.size() * Block.HELD_BYTES + (filling == null ? 0 : filling.heldBytes());
+        return HELD_BYTES
+                + shelfBytes
+                + (long) sealed.size() * Block.HELD_BYTES
+                + (filling == null ? 0 : filling.heldBytes());
     }
 
     void add(Verdict verdict) {
@@ -98,7 +102,9 @@ final class OriginLog {
                     .toList();
         }
         if (shelf < shelves.size()) {
+            shelfBytes -= shelves.get(shelf).heldBytes();
             shelves.get(shelf).onDecodedInVain(sealed.subList(shelf * Shelf.BLOCKS, (shelf + 1) * Shelf.BLOCKS));
+            shelfBytes += shelves.get(shelf).heldBytes();
         }
     }
 
@@ -131,6 +137,7 @@ final class OriginLog {
         List<Block> before = List.copyOf(sealed);
         sealed.clear();
         shelves = List.of();
+        shelfBytes = 0;
         for (Block block : before) {
             Block rest = restOf(block, floor, longFloor);
             if (rest != null) {

@@ -17,6 +17,10 @@ final class Shelf {
     private int vainDecodings;
     private long @Nullable [] births;
 
+    long heldBytes() {
+        return births == null ? 0 : (long) Long.BYTES * births.length;
+    }
+
     boolean rulesOut(long birth) {
         return births != null && Arrays.binarySearch(births, birth) < 0;
     }

@@ -109,6 +109,14 @@ public sealed interface Command {
         }
     }
 
+    /** Advances the clock of the group's ages, if that still has the given reading, and marks a time that has been settled. */
+    record Age(long clockMicros, long byMicros, long settled) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(45).writeVarint(clockMicros).writeVarint(byMicros).writeVarint(settled);
+        }
+    }
+
     /**
      * Denies the attempts in the rest of its batch that would grow the data. Replicas differ in how full their heaps are,
      * so none may go by its own.
@@ -237,6 +245,7 @@ public sealed interface Command {
             case 19 -> new KeepLostShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
             case 40 -> new BeginEra(in.readLong());
+            case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -141,6 +141,11 @@ public final class Applier {
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
+            state.ages.forgetBefore(forget.longFloor());
+        } else if (command instanceof Command.Age age) {
+            if (age.clockMicros() == state.ages.clockMicros()) {
+                state.ages.advance(age.byMicros(), age.settled());
+            }
         } else if (command instanceof Command.TakePiece take) {
             state.moves.take(take.piece());
         } else if (command instanceof Command.SealShare seal) {

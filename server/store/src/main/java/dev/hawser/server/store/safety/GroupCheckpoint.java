@@ -57,6 +57,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.moves.checkedTerm);
         state.deleted.write(header);
         state.eras.write(header);
+        state.ages.write(header);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
         List<Consumer<ByteWriter>> prepared =
                 state.undecided.all().stream().map(Prepared::freeze).toList();
@@ -98,6 +99,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.moves.checkedTerm = in.readInt();
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);
+                state.ages.load(in);
             }
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);

@@ -12,6 +12,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class GroupState {
     final IntMap<ShareObjects> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
     final Ledger ledger = new Ledger();
+    final Ages ages = new Ages();
     final Moves moves = new Moves(this);
     final long bornAfter;
 
@@ -94,6 +96,10 @@ public final class GroupState {
         return highestPartner;
     }
 
+    public Ages ages() {
+        return ages;
+    }
+
     public Moves moves() {
         return moves;
     }
@@ -142,7 +148,8 @@ public final class GroupState {
     public Heap.Use heapUse() {
         long deleteBytes =
                 shares.values().stream().mapToLong(ShareObjects::deleteBytes).sum();
-        return new Heap.Use(heldBytes() - deleteBytes, deleteBytes + ledger.heldBytes());
+        // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
+        return new Heap.Use(heldBytes() - deleteBytes, 2 * deleteBytes + ledger.heldBytes());
     }
 
     public int shareCount() {

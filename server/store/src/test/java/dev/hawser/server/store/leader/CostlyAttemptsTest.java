@@ -133,7 +133,7 @@ class CostlyAttemptsTest {
 
         leader.stop();
 
-        assertThat(context.memory().tryTake("the next leader", MemoryBudget.DEFAULT_BYTES / 2))
+        assertThat(context.memory().tryTake("the next leader", MemoryBudget.MOST_BYTES / 2))
                 .isTrue();
     }
 
