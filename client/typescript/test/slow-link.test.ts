@@ -113,3 +113,20 @@ test.each([
   await vi.advanceTimersByTimeAsync(times.isDisconnectedAfterMs - times.isConnectedAfterMs);
   expect(hawser.state).toBe('disconnected');
 });
+
+test('round trips that were held up do not make a process wait long for a dial that is lost', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  for (let waited = 0; waited < 4000; waited += 500) {
+    await gateway.pulse();
+    await vi.advanceTimersByTimeAsync(500);
+  }
+  await gateway.pulseFor(1);
+  gateway.breakLink();
+  await vi.advanceTimersByTimeAsync(100);
+  const lostDial = gateway.packets;
+
+  await vi.advanceTimersByTimeAsync(6000);
+
+  expect(gateway.packets).not.toBe(lostDial);
+  expect(hawser.state).toBe('disconnected');
+});

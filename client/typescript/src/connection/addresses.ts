@@ -60,6 +60,10 @@ export class Addresses {
     return this.#isRanked && this.#refusals >= REFUSALS_IN_AN_OUTAGE;
   }
 
+  get wasLastUnanswered(): boolean {
+    return this.#unanswered > 0;
+  }
+
   get hasBeenRefused(): boolean {
     return this.#refusals > 0;
   }

@@ -94,7 +94,7 @@ export class Connection {
       candidateHello: (shares) => this.#candidateHello(shares),
       heldShares: () => listener.heldShares().shares,
       unavailableShares: () => this.#unavailable,
-      dialTicks: () => this.#dialTicks,
+      dialTicks: () => this.#dialTicks(),
       send: (message) => this.send(message),
       switchTo: (url, why) => this.#switchTo(url, why),
     });
@@ -206,9 +206,13 @@ export class Connection {
     if (this.isUp) this.#silentTicks = 0;
   }
 
-  /** How much longer than on a fast network it takes to be welcomed by another gateway. */
-  get #dialTicks(): number {
-    return Math.floor((ROUND_TRIPS_TO_DIAL * this.probes.leastRoundTripMs) / TICK_MS);
+  /**
+   * Returns how much longer than on a fast network it takes to be welcomed by another gateway. A long round trip is more often a queue or a
+   * pause than a distance, so it is believed only up to a bound.
+   */
+  #dialTicks(lastDialWasUnanswered = false): number {
+    const mostTicks = (lastDialWasUnanswered ? 4 : 2) * DEAD_LINK_TICKS;
+    return Math.min(Math.floor((ROUND_TRIPS_TO_DIAL * this.probes.leastRoundTripMs) / TICK_MS), mostTicks);
   }
 
   #dial(): void {
@@ -284,7 +288,7 @@ export class Connection {
     // Before the first welcome nothing is known of the distance, so patience has to grow.
     const patienceTicks =
       Math.min(DEAD_LINK_TICKS + (session ? this.#addresses.failuresOf(session.url) : 0), MAX_DEAD_LINK_TICKS) +
-      (session?.isWelcomed ? 0 : this.#dialTicks);
+      (session?.isWelcomed ? 0 : this.#dialTicks(this.#addresses.wasLastUnanswered));
     if (session && ++session.silentTicks >= patienceTicks) {
       if (!session.isWelcomed) this.#addresses.onUnanswered();
       this.#fail('it does not answer');
@@ -426,7 +430,7 @@ export class Connection {
   #updateState(): boolean {
     const before = this.state;
     if (before === 'closed') return false;
-    if (this.#silentTicks >= DISCONNECTED_TICKS + this.#dialTicks) this.state = 'disconnected';
+    if (this.#silentTicks >= DISCONNECTED_TICKS + this.#dialTicks()) this.state = 'disconnected';
     else this.state = this.#unavailable.size > 0 ? 'degraded' : 'connected';
     return this.state !== before;
   }

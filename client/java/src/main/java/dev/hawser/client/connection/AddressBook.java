@@ -115,6 +115,10 @@ final class AddressBook {
         unanswered++;
     }
 
+    boolean wasLastUnanswered() {
+        return unanswered > 0;
+    }
+
     void onAnswered() {
         unanswered = 0;
     }

@@ -248,7 +248,8 @@ public final class Connection {
     }
 
     Session dial(String address, ToGateway.Hello hello, int patienceTicks, Session.Listener owner) {
-        int welcomeTicks = patienceTicks + tuning.dialTicks(probes.roundTripMicros());
+        int welcomeTicks = patienceTicks
+                + tuning.dialTicks(probes.roundTripMicros(), addresses().wasLastUnanswered());
         return new Session(loop, dialer, address, withBookmarks(hello), welcomeTicks, tuning.deadTicks(), owner);
     }
 

@@ -71,8 +71,12 @@ public record ConnectionTuning(
         return settledTicks() * tickMicros();
     }
 
-    /** Returns how much longer than on a fast network it takes to be welcomed. */
-    int dialTicks(long roundTripMicros) {
-        return (int) (roundTripsToDial * roundTripMicros / tickMicros());
+    /**
+     * Returns how much longer than on a fast network it takes to be welcomed. A long round trip is more often a queue or a pause than a
+     * distance, so it is believed only up to a bound.
+     */
+    int dialTicks(long roundTripMicros, boolean lastDialWasUnanswered) {
+        long mostTicks = (lastDialWasUnanswered ? 4L : 2L) * deadTicks();
+        return (int) Math.min(roundTripsToDial * roundTripMicros / tickMicros(), mostTicks);
     }
 }

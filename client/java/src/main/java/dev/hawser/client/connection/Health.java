@@ -78,7 +78,7 @@ final class Health {
 
     /** It leaves a tick to reach the next gateway after the last was dropped, and more to a distant process. */
     private int disconnectedTicks() {
-        return tuning.deadTicks() + 1 + tuning.dialTicks(probes.roundTripMicros());
+        return tuning.deadTicks() + 1 + tuning.dialTicks(probes.roundTripMicros(), false);
     }
 
     void onSignOfLife() {
