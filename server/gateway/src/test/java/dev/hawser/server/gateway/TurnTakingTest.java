@@ -21,10 +21,10 @@ import dev.hawser.server.peers.ToGroup.QueueForTurn;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
@@ -289,7 +289,6 @@ class TurnTakingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/old-ranks-are-cut.md", withExceptions = AssertionError.class)
     void aRankOfOverFiveMinutesIsBelievedOnlyOfASessionThatHasWaitedWithItAndOnlyUntilItsTurn() {
         TxId first = scene.newId(0);
         long earned = claimRank(process, first, 1);
@@ -305,6 +304,57 @@ class TurnTakingTest {
         ready(scene.first, heir, 0);
         process.say(new ToGateway.EndTurn(heir));
         assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+    }
+
+    @Test
+    void aSessionThatIsAboutToWaitInVainDrawsOneLotForTheKeyAndAllItsGroupsHearOfIt() {
+        long rank = scene.clock.now();
+        TxId id = ask(process, 0, yard, berth);
+        scene.runMillis(7_400);
+        assertThat(ranksHeardBy(scene.first)).containsOnly(rank);
+        scene.second.take(QueueForTurn.class);
+
+        scene.runMillis(200);
+        long drawn = Collections.min(ranksHeardBy(scene.first));
+        ready(scene.first, id, 0);
+        assertThat(drawn).isLessThan(rank);
+        assertThat(ranksHeardBy(scene.second)).containsOnly(drawn);
+
+        process.say(new ToGateway.EndTurn(id));
+        long next = claimRank(process, scene.newId(0), 0);
+        scene.runMillis(9_900);
+        assertThat(ranksHeardBy(scene.first)).containsOnly(next);
+    }
+
+    @Test
+    void ofAnIdentityThatMayOnlyReadOneTurnAtATimeDraws() {
+        scene.identities.put(
+                "reader", new Identity("reader", 5, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        long rank = scene.clock.now();
+        for (int session = 0; session < 5; session++) {
+            ask(scene.processAs("reader", yard), 5, yard);
+        }
+
+        scene.runMillis(9_000);
+
+        assertThat(ranksHeardBy(scene.first).stream().distinct().filter(heard -> heard < rank))
+                .hasSize(1);
+    }
+
+    @Test
+    void aTurnThatKeptOthersWaitingHasUsedUpItsOldRankThoughItsProcessNeverHeardOfIt() {
+        TxId id = scene.newId(0);
+        long earned = claimRank(process, id, 1);
+        ready(scene.first, id, scene.second.prepare(berth) + 1);
+        scene.runMillis(100);
+        assertThat(process.take(TurnGranted.class)).isEmpty();
+        process.say(new ToGateway.EndTurn(id));
+
+        assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+    }
+
+    private static List<Long> ranksHeardBy(ScriptedLeader leader) {
+        return leader.take(QueueForTurn.class).stream().map(QueueForTurn::rank).toList();
     }
 
     /** Asks for a turn at a rank, and returns the rank that the leader hears. */

@@ -2,7 +2,17 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
+import dev.hawser.SharedCounter;
+import dev.hawser.Transaction;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
@@ -10,16 +20,19 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One round of the queue for an object takes several deadlines, so most calls run out of time. Their processes try again. */
 class SlowHandoffsTest {
     private static final int CROWD = 30;
     private static final int ROUNDS = 4;
+    private static final int SCRIPTS = 15;
     private static final TransactionOptions HASTY = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(700));
 
-    private final Scenario story = new Scenario(Shape.plain(3, 3, 1).withGatewaysOnStores());
+    private final Scenario story = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
     private final Writers crowd = new Writers(story, CROWD);
+    private final Set<Object> reasons = new HashSet<>();
+    private List<String> shares = List.of("share0");
+    private TransactionOptions options = HASTY;
     private int failures;
 
     @ParameterizedTest
@@ -43,22 +56,68 @@ class SlowHandoffsTest {
         assertEvenlyServed();
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/new-connection-starves.md", withExceptions = AssertionError.class)
-    void aScriptThatConnectsAnewForEachTryIsServedToo() {
+    /** A script is served by lot, so it is judged over enough tries to leave nothing to chance. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers(boolean inTwoGroups) {
+        shares = inTwoGroups ? story.shares : shares;
+        // With a deadline of under ten round trips, a commit at the last moment may end as unknown, and could not be counted.
+        options = HASTY.withDeadline(Duration.ofMillis(1_200));
         startTrying(0);
+        failures = 0;
+        List<Script> scripts = Stream.generate(Script::new).limit(SCRIPTS).toList();
+        scripts.forEach(Script::run);
 
-        int served = 0;
-        while (crowd.commits() < ROUNDS * CROWD) {
-            var script = new Writer(story, story.shares);
-            story.cluster.links().lengthen(script.client.name(), Micros.ofMillis(40));
-            story.passMillis(1_000);
-            var call = script.client.hawser().runAsync(HASTY, tx -> script.rewrite(tx, "share0", "hot"));
-            served += story.await(call) instanceof Outcome.Committed ? 1 : 0;
-            script.client.hawser().close();
+        awaitRounds(ROUNDS);
+        assertThat(scripts.stream().mapToInt(script -> script.commits).sum())
+                .as("their commits in %d rounds", ROUNDS)
+                .isGreaterThanOrEqualTo(SCRIPTS);
+        story.cluster.await(
+                () -> scripts.stream().allMatch(script -> script.commits > 0 && script.tries >= 20),
+                Micros.ofSeconds(150),
+                () -> "every script is served");
+
+        double ofScripts = scripts.stream().mapToDouble(script -> script.commits).sum()
+                / scripts.stream().mapToInt(script -> script.tries).sum();
+        double ofCrowd = (double) crowd.commits() / (crowd.commits() + failures);
+        assertThat(ofScripts / ofCrowd).as("how often a try is served").isBetween(0.8, 2.0);
+        assertThat(crowd.mostCommits() - crowd.fewestCommits()).isLessThanOrEqualTo(2);
+        assertThat(reasons).containsOnly(AbortReason.CONFLICT);
+    }
+
+    /** A command that is run again and again, each time as a new process. */
+    private final class Script {
+        int tries;
+        int commits;
+
+        void run() {
+            SimulatedClient client = story.cluster.newClient(20);
+            story.cluster.links().lengthen(client.name(), Micros.ofMillis(40));
+            var call = client.open(shares).thenCompose(opened -> client.hawser().runAsync(options, rewriting(client)));
+            client.when(call, (outcome, failure) -> {
+                tries++;
+                commits += isServed(outcome) ? 1 : 0;
+                client.loop().execute(() -> {
+                    client.hawser().close();
+                    run();
+                });
+            });
         }
+    }
 
-        assertThat(served).as("its commits in %d rounds", ROUNDS).isPositive();
+    private Consumer<Transaction> rewriting(SimulatedClient client) {
+        return tx -> shares.forEach(share -> {
+            SharedCounter hot = client.share(share).counter("hot");
+            hot.set(tx, hot.get(tx) + 1);
+        });
+    }
+
+    private boolean isServed(@Nullable Outcome<?> outcome) {
+        if (outcome instanceof Outcome.Committed) {
+            return true;
+        }
+        reasons.add(outcome instanceof Outcome.Aborted<?> aborted ? aborted.reason() : String.valueOf(outcome));
+        return false;
     }
 
     private void startTrying(int pauseMillis) {
@@ -71,9 +130,9 @@ class SlowHandoffsTest {
     }
 
     private void keepTrying(Writer writer, long pauseMicros) {
-        var call = writer.client.hawser().runAsync(HASTY, tx -> writer.rewrite(tx, "share0", "hot"));
+        var call = writer.client.hawser().runAsync(options, rewriting(writer.client));
         writer.client.when(call, (outcome, failure) -> {
-            if (outcome instanceof Outcome.Committed) {
+            if (isServed(outcome)) {
                 writer.commits++;
             } else {
                 failures++;

@@ -14,7 +14,28 @@ public final class SeniorReaders {
 
     private final Map<Integer, Long> freeAtMicros = new HashMap<>();
 
-    synchronized boolean tryTake(int owner, long nowMicros) {
+    /** One turn's leave to have an old rank, which it may or may not get. It belongs to the turn's thread. */
+    final class Pass {
+        private final int owner;
+        private boolean isTaken;
+
+        Pass(int owner) {
+            this.owner = owner;
+        }
+
+        boolean tryTake(long nowMicros) {
+            isTaken = isTaken || take(owner, nowMicros);
+            return isTaken;
+        }
+
+        void giveBack(long heldMicros, long nowMicros) {
+            if (isTaken) {
+                free(owner, heldMicros, nowMicros);
+            }
+        }
+    }
+
+    private synchronized boolean take(int owner, long nowMicros) {
         boolean free = freeAtMicros.getOrDefault(owner, nowMicros) <= nowMicros;
         if (free) {
             freeAtMicros.put(owner, TAKEN);
@@ -22,7 +43,7 @@ public final class SeniorReaders {
         return free;
     }
 
-    synchronized void giveBack(int owner, long heldMicros, long nowMicros) {
+    private synchronized void free(int owner, long heldMicros, long nowMicros) {
         freeAtMicros.put(owner, nowMicros + PAUSE_FACTOR * heldMicros);
     }
 

@@ -10,6 +10,8 @@ public final class TurnTaker {
 
     final Caller caller;
     final Budget.Account account;
+    final OwedRanks ranks = new OwedRanks();
+    final Lots lots = new Lots();
     private boolean readerTurnTaken;
     private long restsUntilMicros = Long.MIN_VALUE;
 

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -113,16 +114,26 @@ public final class Turns {
         long leaseMicros = Math.min(ask.leaseMicros(), limitMicros);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        long juniorRank = asReader ? Ranks.ofReader(rank, routes.clock().now()) : rank;
-        boolean senior = rank < juniorRank
-                && seniorReaders.tryTake(ask.id().owner(), routes.loop().nowMicros());
+        SeniorReaders.Pass pass = seniorReaders.new Pass(ask.id().owner());
+        long firstRank;
+        BooleanSupplier mayDraw;
+        if (asReader) {
+            long juniorRank = Ranks.ofReader(rank, routes.clock().now());
+            // Such a turn mostly cannot keep its place, so it draws as often as its identity may go first.
+            mayDraw = () -> pass.tryTake(routes.loop().nowMicros());
+            firstRank = rank < juniorRank && pass.tryTake(routes.loop().nowMicros()) ? rank : juniorRank;
+        } else {
+            Claim lostOn = ask.claims().get(0);
+            mayDraw = () -> taker.lots.tryTake(lostOn);
+            firstRank = taker.ranks.admit(ask.rank(), routes.clock().now());
+        }
         var terms = new Turn.Terms(
-                senior ? rank : juniorRank, leaseMicros, limitMicros, untilMicros, label, bytes, heldBytes, asReader);
+                firstRank, leaseMicros, limitMicros, untilMicros, mayDraw, label, bytes, heldBytes, asReader);
         var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> {
             turns.remove(ended.id);
-            if (senior) {
-                seniorReaders.giveBack(
-                        ended.id.owner(), ended.heldMicros(), routes.loop().nowMicros());
+            pass.giveBack(ended.heldMicros(), routes.loop().nowMicros());
+            if (!asReader && ended.isWaiting()) {
+                taker.ranks.onUnserved(firstRank, routes.clock().now());
             }
         });
         turns.put(ask.id(), turn);

@@ -108,6 +108,26 @@ class TurnsTest {
     }
 
     @Test
+    void aTicketThatMovesUpByLotIsNextButLeavesTheHolderItsLease() {
+        Attempt holder = increment();
+        Attempt second = increment();
+        Attempt lucky = increment();
+        queue(holder, Scope.SEVERAL_GROUPS, LIMIT_MICROS, Long.MAX_VALUE);
+        queue(second);
+        queue(lucky);
+
+        queue(new Attempt(lucky.id(), 1, holder.rank() - 1, lucky.snapshot(), 0, lucky.parts()));
+        // This repeat was overtaken on its way.
+        queue(lucky);
+        passTime(LIMIT_MICROS);
+        assertThat(granted).containsExactly(holder.id());
+
+        // The holder may be waiting for it in another group.
+        passTime(LEASE_MICROS);
+        assertThat(granted).containsExactly(holder.id(), lucky.id());
+    }
+
+    @Test
     void aYoungerTurnInOneGroupRunsItsCourse() {
         Attempt older = increment();
         Attempt younger = increment();
