@@ -21,6 +21,8 @@ export const TUNING = {
   spareLeaseMs: 10,
   /** A body that takes longer is slow, and its turns may be put off. */
   slowRunMs: 250,
+  /** How often something is tried that a short wait may cure, and a long one would make costly. */
+  fewTries: 4,
   /** How many keys and ranges a first turn claims at most. It doubles with each turn that the call loses. */
   mostClaims: 16_384,
 } as const;

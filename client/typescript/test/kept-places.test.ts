@@ -2,7 +2,7 @@ import { expect, onTestFinished, test, vi } from 'vitest';
 import type { TransactionId } from '../src/index.js';
 import { Reader } from '../src/kernel/reader.js';
 import { readId } from '../src/wire/id.js';
-import { doubtOn, endDoubt, ScriptedGateway } from './support/scripted-gateway.js';
+import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 const DEADLINE_MS = 500;
 const ASK_TURN = 6;
@@ -73,6 +73,24 @@ test('a turn that meets a doubt keeps its place', async () => {
   await gateway.deny(id, 'hot', 99, 0, 2);
 
   expect(gateway.sent('askTurn').map(({ rank }) => rank)).toEqual([7, 7]);
+});
+
+test('a turn that a doubt holds back asks for each next frame, but not for ever', async () => {
+  const { gateway, lose } = await contendedYard();
+  const { id } = await lose('hot', 7);
+  await gateway.entry(1, 150, doubtOn('a'));
+  await gateway.entry(2, 150, doubtOn('b'));
+  await gateway.endFrame(200);
+  await gateway.entry(1, 250, endDoubt, putSlot('a', 'left'));
+  await gateway.endFrame(300);
+  await gateway.grant(id, 7);
+
+  for (let time = 301; time < 320; time++) await gateway.endFrame(time);
+
+  expect(gateway.sent('hurry').map(({ time }) => time)).toEqual([301, 302, 303, 304]);
+  await gateway.entry(2, 380, endDoubt, putSlot('b', 'arrived'));
+  await gateway.endFrame(400);
+  expect(gateway.sent('submit')).toMatchObject([{ snapshot: 400 }]);
 });
 
 test('a quick call does not wait in its process behind a slow one', async () => {

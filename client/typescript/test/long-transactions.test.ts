@@ -33,19 +33,28 @@ test('a transaction that says it is long runs its body once among rivals, and it
   expect(await rival.transact((tx) => numbers.get(tx, 'n'))).toBe(51);
 });
 
-// This is still open. See journal/bugs/turns-and-gateways-in-typescript.md.
-test.fails('a process keeps its session through a body of over 10 s', async () => {
+test('a process keeps its session through a long body of over 10 s, and one that was silent beside it carries on', async () => {
   const openSocket = vi.fn((url: string) => new WebSocket(url));
   const planner = await cluster.connect({ openSocket, shortcuts: 'never' });
   const numbers = (await planner.create('silent')).map<number>('numbers');
+  const unannounced = await cluster.connect();
+  await unannounced.open('silent');
+  const increment = (name: string) => (tx: Transaction) => numbers.put(tx, name, (numbers.get(tx, name) ?? 0) + 1);
   openSocket.mockClear();
 
-  await planner.transact((tx) => {
-    numbers.put(tx, 'n', 1);
-    if (tx.run === 1) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 12_000);
-  });
+  let beside: Promise<unknown> | undefined;
+  await planner.transact(
+    (tx) => {
+      increment('planned')(tx);
+      queueMicrotask(() => (beside ??= unannounced.transact(increment('beside'))));
+      if (tx.run === 1) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 12_000);
+    },
+    { longRunning: { bodyMs: 10_000, outline: increment('planned') } },
+  );
+  await beside;
 
   expect(openSocket).not.toHaveBeenCalled();
+  expect(await unannounced.transact((tx) => [numbers.get(tx, 'planned'), numbers.get(tx, 'beside')])).toEqual([1, 1]);
 });
 
 test('one that is longer than the operator allows is refused without running', async () => {

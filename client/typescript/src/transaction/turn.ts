@@ -29,6 +29,8 @@ export class Turn {
   #neededMs = 0;
   #limitMs = Infinity;
   #lostInView = 0n;
+  #hurriedTo = 0;
+  #framesAskedFor = 0;
   /** The key whose shortcut the next request may take. */
   #way: ShareKey | undefined;
   /** The hot key that the request is for, and how many hints had come when it was sent. */
@@ -77,6 +79,16 @@ export class Turn {
     this.rank = rank;
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.hotKeys.onGranted(this.#hotKey, this.#hintCountAtAsking);
+    this.#framesAskedFor = 0;
+    this.hurryViewIfHeldBack();
+  }
+
+  /** Asks for the next frame, as the lease would run out before the beat. It does so only a few times, since a doubt may last. */
+  hurryViewIfHeldBack(): void {
+    const { connection, views } = this.calls;
+    if (this.state !== 'held' || this.#hurriedTo > views.receivedTime || !views.isHeldBack) return;
+    this.#hurriedTo = views.receivedTime + 1;
+    if (this.#framesAskedFor++ < TUNING.fewTries) connection.send({ kind: 'hurry', time: this.#hurriedTo });
   }
 
   /** Returns the refusal for a call that has said that it needs more than the turn that it has been granted. */

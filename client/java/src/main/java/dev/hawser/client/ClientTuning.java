@@ -18,7 +18,8 @@ import dev.hawser.kernel.runtime.Micros;
  * @param hotKeys so many calls may await turns merely because some hot keys are behind, which holding back would not cure
  * @param busyCalls with so many calls in progress, their threads are woken together and not one by one
  * @param triesInProcess how often a call may lose to its own process on a key that it writes, before it asks for a turn
- * @param fewTries how often a call tries what seldom helps: waiting for a key that it only reads, or a turn on a key in doubt
+ * @param fewTries how often a call tries what seldom helps: waiting for a key that it only reads, a turn on a key in doubt, or
+ *     the next frame for a turn that is held back
  * @param cheapBodyMicros a slower body is too likely to lose again, and too dear to run again without a turn
  * @param rerunsPerCommit how many of the calls that wait for any free key in a share run again, when a call frees some
  * @param mostClaims how many keys and ranges a first turn claims at most. It doubles with each turn that the call loses

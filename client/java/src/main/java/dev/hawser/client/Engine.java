@@ -278,6 +278,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
+    public void onHeldBack() {
+        calls.onViewHeldBack();
+    }
+
+    @Override
     public void onShareClosed() {
         openings.advance();
         calls.onView(views.latest(), true);

@@ -21,7 +21,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ContentionTest extends ClientStory {
     private static final Claim READS_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.READ);
@@ -125,7 +124,6 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/turn-waits-for-a-frame.md", withExceptions = AssertionError.class)
     void aTurnThatADoubtHoldsBackDoesNotWaitForTheBeat() {
         TxId move = foreign(1);
         rewriteSlot("!");
@@ -140,6 +138,26 @@ class ContentionTest extends ClientStory {
                         + gateway.takeAll(ToGateway.AskTurn.class).size())
                 .as("requests that bring a frame")
                 .isPositive();
+    }
+
+    @Test
+    void aTurnThatIsHeldBackAsksForEachNextFrameButNotForEver() {
+        TxId move = foreign(1);
+        rewriteSlot("!");
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        gateway.send(
+                entry(BERTH, 101, move, doubt(move, "slot")), entry(YARD, 102, move, put("slot", "empty")), end(102));
+        gateway.send(grantOf(asked()));
+
+        for (long time = 103; time < 120; time++) {
+            gateway.send(end(time));
+        }
+
+        assertThat(gateway.takeAll(ToGateway.Hurry.class))
+                .extracting(ToGateway.Hurry::time)
+                .containsExactly(103L, 104L, 105L, 106L);
+        gateway.send(entry(BERTH, 120, move, settle(move)), end(120));
+        assertThat(submitted().snapshot()).isEqualTo(120);
     }
 
     @Test

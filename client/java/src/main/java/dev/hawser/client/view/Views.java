@@ -272,7 +272,7 @@ public final class Views {
         return byId.values();
     }
 
-    long receivedTime() {
+    public long receivedTime() {
         return receivedTime;
     }
 
@@ -461,6 +461,7 @@ public final class Views {
         trail.limit();
         layoutStale |= !unpublished.isEmpty();
         unpublished.clear();
+        listener.onHeldBack();
     }
 
     private void publish() {
@@ -491,6 +492,9 @@ public final class Views {
     public interface Listener {
         /** Takes a new view, and the way to it from the last one, or null if only its time and age are new. */
         void onView(View view, @Nullable Trail trail);
+
+        /** Hears that a frame has come which cannot be shown without a later one. */
+        void onHeldBack();
 
         void onShareClosed();
 

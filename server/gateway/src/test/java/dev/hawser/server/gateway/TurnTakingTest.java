@@ -193,6 +193,27 @@ class TurnTakingTest {
     }
 
     @Test
+    void aProcessMayBeSilentThroughItsLongTurnAndThenAsLongAsAnyOther() {
+        var patient = new Scene(GatewaySettings.DEFAULT.withTurns(LEASE_MICROS, Micros.ofSeconds(30)));
+        ScriptedProcess planner = patient.process(patient.yard);
+        TxId id = patient.newId(0);
+        long bodyMicros = Micros.ofSeconds(20);
+        var claims = List.of(new Claim(patient.yard.id(), Key.of("k"), Claim.Mode.WRITE));
+        planner.say(new ToGateway.AskTurn(id, 1, 0, bodyMicros, bodyMicros, Micros.ofSeconds(10), "test", claims));
+        ready(patient.first, id, 0);
+
+        planner.stopProbing();
+        patient.runMillis(20_000);
+        assertThat(patient.first.take(LeaveTurn.class)).isEmpty();
+
+        patient.first.tell(new ToLane.TurnOver(id, 1));
+        patient.runMillis(9_500);
+        assertThat(patient.report().sessions()).isOne();
+        patient.runMillis(1_000);
+        assertThat(patient.report().sessions()).isZero();
+    }
+
+    @Test
     void givingUpOrDisconnectingEndsTheTurn() {
         process.say(new ToGateway.EndTurn(ask(process, 0, yard)));
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);

@@ -64,6 +64,10 @@ final class Connection implements Link.Listener {
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
     private long silenceMicros;
 
+    /** How much of the silence lasted until the end of a long turn. In JavaScript, the body of such a turn silences its process. */
+    private long excusedMicros;
+
+
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
         this.link = link;
@@ -327,7 +331,12 @@ final class Connection implements Link.Listener {
             return;
         }
         long patienceMicros = services.routes().silence().patienceMicros();
-        if (silenceMicros > (session == null ? patienceMicros : 2 * patienceMicros)) {
+        if (!isSilent()) {
+            excusedMicros = 0;
+        } else if (session != null && session.holdsLongTurn()) {
+            excusedMicros = silenceMicros;
+        }
+        if (silenceMicros - excusedMicros > (session == null ? patienceMicros : 2 * patienceMicros)) {
             services.counts().sessionsDropped++;
             dismiss(new Problem(Code.TRY_ELSEWHERE, "the session has been silent for too long"));
         } else if (session != null) {

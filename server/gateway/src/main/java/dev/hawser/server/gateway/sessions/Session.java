@@ -296,6 +296,10 @@ final class Session implements Caller {
         services.turns().endAll(turnTaker);
     }
 
+    boolean holdsLongTurn() {
+        return services.turns().holdsLongTurn(turnTaker);
+    }
+
     void onSilence() {
         services.turns().onSilence(turnTaker);
     }

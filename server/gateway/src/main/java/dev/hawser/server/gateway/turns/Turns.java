@@ -166,6 +166,11 @@ public final class Turns {
         forfeit(taker, turn -> !turn.isLongAndGranted());
     }
 
+    public boolean holdsLongTurn(TurnTaker taker) {
+        return !taker.account.isEmpty()
+                && turns.values().stream().anyMatch(turn -> turn.taker == taker && turn.isLongAndGranted());
+    }
+
     private void forfeit(TurnTaker taker, Predicate<Turn> which) {
         if (!taker.account.isEmpty()) {
             turns.values().stream()
