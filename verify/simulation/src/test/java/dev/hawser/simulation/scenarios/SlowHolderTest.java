@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Transaction;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +29,7 @@ class SlowHolderTest {
     private static final TransactionOptions REPLAN =
             TransactionOptions.labelled("replan").withDeadline(Duration.ofSeconds(30));
 
+    private final List<@Nullable Outcome<?>> failures = new ArrayList<>();
     private Scenario story;
     private Writers crowd;
     private Writers slow;
@@ -182,6 +185,25 @@ class SlowHolderTest {
         assertThat(slow.fewestCommits()).isPositive();
     }
 
+    /** No order could serve these within the deadline, as a round of them takes over 20 s. */
+    @Test
+    void distantWritersThatRunOutOfTimeDoSoEvenlyAndAreToldThatOthersWereAhead() {
+        begin(4, 12);
+        crowd.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(3)));
+        slow.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(300)));
+        story.passMillis(3_000);
+        slow.all.forEach(this::keepTrying);
+
+        story.cluster.await(() -> slow.commits() == 3 * 12, Micros.ofSeconds(120), () -> "three rounds pass");
+
+        assertThat(slow.fewestCommits()).isGreaterThanOrEqualTo(2);
+        assertThat(slow.mostCommits()).isLessThanOrEqualTo(4);
+        assertThat(failures)
+                .hasSizeGreaterThan(slow.commits())
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Aborted<?> aborted && aborted.reason() == AbortReason.CONFLICT);
+    }
+
     @Test
     void besideAWriterOfLongTransactionsTheOthersKeepHalfTheirRate() {
         begin(16, 1);
@@ -298,7 +320,11 @@ class SlowHolderTest {
 
     private void keepTrying(Writer writer) {
         writer.client.when(writer.client.hawser().runAsync(tx -> rewrite(writer, tx, false)), (outcome, failure) -> {
-            writer.commits += outcome instanceof Outcome.Committed ? 1 : 0;
+            if (outcome instanceof Outcome.Committed) {
+                writer.commits++;
+            } else {
+                failures.add(outcome);
+            }
             keepTrying(writer);
         });
     }
