@@ -22,6 +22,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `ConnectionTest.theWrongClusterAtEveryAddressEndsTheConnectionForGood` | One wrong address no longer ends the connection. | The old test demanded the bug. Both cases are now tested. |
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
+| `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
 
 ## As strict
 
@@ -52,6 +53,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call. The demand is unchanged. |
 | `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. |
 | `ViewsTest`, `SecondOpenTest`, `orders.test.ts`, `deleted-share.test.ts`, `DeletedShareTest` | The scripted gateway answers the `Keep` of a `create`, and a location has an id. | The same demands. The TypeScript test of calling off one's own deletion now demands a `Keep` of every creation. |
+| `SlowHandoffsTest`, a script that connects anew | It was an expected failure with one script and about six tries. Now 15 scripts must have 15 commits in the same four rounds, every one must be served, and a try must succeed about as often as the others' do. It runs in one group and in two, with a deadline of 1.2 s instead of 0.7 s. The class has a second group. | The old test passed with the fix, but six lots can all lose, so any change to a message could have failed it. At 0.7 s some commits end as unknown, and cannot be counted. |
 
 ## Stricter
 

@@ -1,15 +1,20 @@
 # Slow and distant writers run out of time
 
-Reports: K32. Harm: broken promise. State: open.
+Reports: K32. Harm: broken promise. State: partly fixed.
 
 **How it showed.** A body of 3 s that loses on a busy object is refused as `TOO_SLOW`, where 0.2.0 committed it. 24 distant writers need 14 s for a round, which is more than the default deadline.
 
 **Cause.** A turn lasts a second unless the transaction says that it is long, and slow writers share a third of an object's time.
 
-**Fix.** Not tried yet. `SlowHolderTest` demands that such a body costs the others at most a second, so the two promises must be weighed.
+**Fix.** No order can serve a queue that is longer than the deadline. Its calls end evenly and with the true reason, `CONFLICT`, and a slow writer that connects anew is now [served too](new-connection-starves.md).
 
-**Cost.** None yet.
+The body of 3 s is still refused, because two promises exclude each other. It can commit only if nobody else writes the object for 3 s. But `gateway.turn-millis` promises those others a wait of a second at most, and
+[promise 57](../../docs/promises.md) says that such a body is refused. `SlowHolderTest` and the audit check both. A client could ask for a long turn by itself after it has overrun one, but every stray sleep in a body would then stop all other writers for up to 10 s,
+as in 0.2.0. So the choice stays with the application, which can say that the body is long, and with the operator, who can raise the limit. The refusal comes after the second run, and names the cure.
 
-**Test.** `NobodyStarvesTest.aBodyOfSeveralSecondsCommitsWithoutSayingThatItIsLong` is expected to fail.
+**Cost.** None.
 
-**For users.** On a busy object, a body of over a second is refused unless it says that it is long, and many distant writers need more than the default deadline.
+**Test.** `SlowHolderTest.distantWritersThatRunOutOfTimeDoSoEvenlyAndAreToldThatOthersWereAhead`, which needed no fix. In a simulated 90 s, 24 writers 200 ms away made 4 to 6 commits each, and four scripts as far away made 7 or 8.
+`NobodyStarvesTest.aBodyOfSeveralSecondsCommitsWithoutSayingThatItIsLong` is expected to fail.
+
+**For users.** On a busy object, a body of over a second is refused as `TOO_SLOW`, unless it says that it is long or the operator allows longer turns.
