@@ -6,17 +6,17 @@ import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.SharedCounter;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.hawser.TransactionOptions;
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.simulation.cluster.Shape;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,7 +61,8 @@ class SlowHandoffsTest {
     @ValueSource(booleans = {false, true})
     void scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers(boolean inTwoGroups) {
         shares = inTwoGroups ? story.shares : shares;
-        // With a deadline of under ten round trips, a commit at the last moment may end as unknown, and could not be counted.
+        // With a deadline of under ten round trips, a commit at the last moment may end as unknown, and could not be
+        // counted.
         options = HASTY.withDeadline(Duration.ofMillis(1_200));
         startTrying(0);
         failures = 0;
@@ -77,8 +78,9 @@ class SlowHandoffsTest {
                 Micros.ofSeconds(150),
                 () -> "every script is served");
 
-        double ofScripts = scripts.stream().mapToDouble(script -> script.commits).sum()
-                / scripts.stream().mapToInt(script -> script.tries).sum();
+        double ofScripts =
+                scripts.stream().mapToDouble(script -> script.commits).sum()
+                        / scripts.stream().mapToInt(script -> script.tries).sum();
         double ofCrowd = (double) crowd.commits() / (crowd.commits() + failures);
         assertThat(ofScripts / ofCrowd).as("how often a try is served").isBetween(0.8, 2.0);
         assertThat(crowd.mostCommits() - crowd.fewestCommits()).isLessThanOrEqualTo(2);

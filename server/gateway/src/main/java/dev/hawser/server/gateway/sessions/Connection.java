@@ -67,7 +67,6 @@ final class Connection implements Link.Listener {
     /** How much of the silence lasted until the end of a long turn. In JavaScript, the body of such a turn silences its process. */
     private long excusedMicros;
 
-
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
         this.number = number;
         this.link = link;

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.turns;
 
 import dev.hawser.kernel.commit.Claim;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,7 +12,8 @@ import java.util.random.RandomGenerator;
  * is as old as after n tries with a chance of 2 in n. So its chance fits a queue of any length, which nobody needs to know, and a lot is
  * worth only twice the waiting that has paid for it.
  *
- * <p>A session draws once for each key, as it has a place to keep from then on, and more lots would only disturb the order.
+ * <p>Only a session's first request to read or to write a key may draw. After that it has been served, or has a place to keep, and more
+ * lots would only put it ahead of those who still wait.
  */
 final class Lots {
     /** That is far fewer keys than a process keeps places for, so one that has had to drop a place draws again. */
@@ -20,17 +22,19 @@ final class Lots {
     /** At even odds, one wait in twenty would last over three rounds. At these it is one in 400. */
     private static final double ODDS = 2;
 
-    private int[] drawnFor = {};
+    private int[] askedFor = {};
 
-    /** Tells whether the session has yet to draw for the claim, and notes that it now does. */
-    boolean tryTake(Claim claim) {
-        if (drawnFor.length == 0) {
-            drawnFor = new int[SLOTS];
+    /** Notes a request, which names first the key that it has lost on, and tells whether it is the session's first of its kind. */
+    boolean isFirst(List<Claim> claims) {
+        if (askedFor.length == 0) {
+            askedFor = new int[SLOTS];
         }
-        int hash = 31 * claim.share() + claim.span().from().hashCode();
+        Claim lostOn = claims.get(0);
+        boolean onlyReads = claims.stream().allMatch(claim -> claim.mode() == Claim.Mode.READ);
+        int hash = 31 * (31 * lostOn.share() + lostOn.span().from().hashCode()) + (onlyReads ? 1 : 0);
         int slot = Math.floorMod(hash, SLOTS);
-        boolean isNew = drawnFor[slot] != (hash | 1);
-        drawnFor[slot] = hash | 1;
+        boolean isNew = askedFor[slot] != (hash | 1);
+        askedFor[slot] = hash | 1;
         return isNew;
     }
 

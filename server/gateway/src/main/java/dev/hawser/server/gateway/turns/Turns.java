@@ -123,8 +123,8 @@ public final class Turns {
             mayDraw = () -> pass.tryTake(routes.loop().nowMicros());
             firstRank = rank < juniorRank && pass.tryTake(routes.loop().nowMicros()) ? rank : juniorRank;
         } else {
-            Claim lostOn = ask.claims().get(0);
-            mayDraw = () -> taker.lots.tryTake(lostOn);
+            boolean isFirst = taker.lots.isFirst(ask.claims());
+            mayDraw = () -> isFirst;
             firstRank = taker.ranks.admit(ask.rank(), routes.clock().now());
         }
         var terms = new Turn.Terms(
