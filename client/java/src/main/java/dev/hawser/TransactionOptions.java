@@ -77,8 +77,8 @@ public final class TransactionOptions {
     }
 
     /**
-     * Orders the transaction after a commit of any process, in every view, also if the two have no share in common. Without
-     * this, a watcher may be shown two commits that touch nothing in common in either order.
+     * Orders the transaction after a commit of any process, in every view, also if the two have no share in common. A call
+     * that begins after another has returned is ordered so anyway, unless a partition cuts a gateway off from most stores.
      *
      * <p>The body waits until this process's view has reached the token, which on a quiet cluster takes up to about half a
      * second. A token that the view does not reach by the deadline ends the call as {@link RefusalReason#STALE_VIEW}.

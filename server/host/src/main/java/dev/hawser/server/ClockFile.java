@@ -49,17 +49,19 @@ final class ClockFile {
         }
     }
 
-    /** Starts saving the time, unless the disk is still busy with the last. */
-    void save(long time) {
+    /** Starts saving the time, unless the disk is still busy with the last. The task runs on the disk's loop if it has been saved. */
+    void save(long time, Runnable onSaved) {
         if (saving.compareAndSet(false, true)) {
             diskLoop.execute(() -> {
                 try {
                     write(time);
+                    saving.set(false);
+                    onSaved.run();
                 } catch (IOException failure) {
                     // The write-ahead log reports a disk that has failed.
                     LOG.debug("Cannot save the time", failure);
+                    saving.set(false);
                 }
-                saving.set(false);
             });
         }
     }

@@ -77,7 +77,7 @@ public final class Server {
     private final Loop loop;
     private final Control control;
     private final ClusterClock clock;
-    private final ClockFile clockFile;
+    private final Timekeeper timekeeper;
     private final Courier courier;
     private final Paths paths;
     private final Heartbeats heartbeats;
@@ -114,10 +114,12 @@ public final class Server {
         Loop diskChores = diskWatch.watch(world.loop("disk-chores"));
         Loop chores = world.loop(CHORES_LOOP);
         clock = new ClusterClock(loop::nowMicros);
-        clockFile = new ClockFile(world.disk(), diskChores);
-        clock.witness(clockFile.load());
+        var clockFile = new ClockFile(world.disk(), diskChores);
+        long savedTime = clockFile.load();
+        clock.witness(savedTime);
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
+        timekeeper = new Timekeeper(loop, courier, clock, clockFile, savedTime);
 
         var copy = new DirectoryCopy(self.id(), loop, diskChores, DirectoryFile.labellingFor(self.id(), world.disk()));
         control = new Control(
@@ -281,6 +283,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
+                this::onAskTime,
                 forceOrders,
                 this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
@@ -333,9 +336,15 @@ public final class Server {
             return;
         }
         if (replicas != null) {
-            clockFile.save(clock.running());
+            timekeeper.save();
         }
         witnesses.save();
+    }
+
+    private void onAskTime(int from, ToServer.AskTime ask) {
+        if (replicas != null && control.copy().saved() != null) {
+            timekeeper.onAsk(from, ask);
+        }
     }
 
     private boolean isHolder(Directory directory) {

@@ -38,6 +38,7 @@ final class ServerCatalog implements Catalog {
     private final ShareFinder finder;
     private final Deletions deletions;
     private volatile List<Integer> servers;
+    private volatile List<Integer> stores = List.of();
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
@@ -54,6 +55,10 @@ final class ServerCatalog implements Catalog {
     /** Takes each new version of the directory. */
     void learn(Layout layout) {
         servers = layout.members().stream().map(ServerEntry::id).toList();
+        stores = layout.members().stream()
+                .filter(server -> server.member().store())
+                .map(ServerEntry::id)
+                .toList();
         serving = layout.members().stream()
                 .filter(server -> server.member().gateway() && server.standing() == ServerEntry.Standing.ACTIVE)
                 .map(ServerEntry::member)
@@ -89,6 +94,11 @@ final class ServerCatalog implements Catalog {
     @Override
     public List<Integer> servers() {
         return servers;
+    }
+
+    @Override
+    public List<Integer> stores() {
+        return stores;
     }
 
     @Override

@@ -25,13 +25,16 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
+        Courier.Handler<ToServer.AskTime> timekeeper,
         ForceOrders forceOrders,
         BiConsumer<Integer, Outage> forceRejoin)
         implements Courier.Handler<ToServer> {
 
     @Override
     public void handle(int from, ToServer message) {
-        if (message instanceof ToServer.Leading leading) {
+        if (message instanceof ToServer.AskTime ask) {
+            timekeeper.handle(from, ask);
+        } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from)) {
                 paths.onLeading(leading.group(), from, leading.term(), leading.settled());
                 slowLeaders.heard(from, leading);

@@ -10,8 +10,8 @@ import java.util.Map;
  * Looks for a cycle of "must come before", without using the cluster's times.
  *
  * <p>There are two graphs. The first has the committed transactions and real time, which is strict serializability. The
- * second adds every other snapshot as a reader but leaves real time out, as a view may order unrelated commits against
- * it.
+ * second adds every other snapshot as a reader but leaves real time out, as in a partition a view may order unrelated
+ * commits against it.
  *
  * <p>Nodes are numbered: transactions, then the <i>end</i> of each list, then snapshots or instants. A list's end stands
  * between its longest reads and the appends that nobody saw, and instants form a chain. Both keep the number of edges

@@ -35,6 +35,9 @@ public interface Catalog extends Roster {
     @Nullable
     Problem fork();
 
+    /** Returns the ids of the servers that are stores. */
+    List<Integer> stores();
+
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();
 

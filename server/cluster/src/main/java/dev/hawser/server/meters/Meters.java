@@ -21,13 +21,16 @@ public interface Meters {
 
     void count(Access access);
 
+    /** Hears that a gateway has gone on without a majority of the stores, so that the order of some commits rests on clocks. */
+    default void noteRoundWithoutMajority() {}
+
     /** What is timed. */
     enum Timing {
         /** One fsync of the write-ahead log. */
         LOG_FSYNC,
         /** From a leader's proposal until it is durable on a majority, and about to be applied. */
         REPLICATION_ROUND,
-        /** From a gateway's taking an attempt until it knows that the attempt has committed. */
+        /** From a gateway's taking an attempt until it confirms the commit. */
         GATEWAY_COMMIT
     }
 

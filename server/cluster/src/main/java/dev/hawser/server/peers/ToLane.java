@@ -8,7 +8,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 
-/** What leaders answer to the part of a gateway that serves sessions. */
+/** What leaders and stores answer to the part of a gateway that serves sessions. */
 public sealed interface ToLane extends Message {
     /** Answers {@code Validate} and {@code Check}. */
     record Voted(AttemptId attempt, int group, Vote vote) implements ToLane {
@@ -98,6 +98,14 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** A store's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered. */
+    record TimeKept(long round, long time) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(70).writeVarint(round).writeVarint(time);
+        }
+    }
+
     /** What a group knows of a fenced id. */
     enum Finding {
         COMMITTED,
@@ -132,6 +140,7 @@ public sealed interface ToLane extends Message {
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
             case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
+            case 70 -> new TimeKept(in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -234,6 +234,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Tells a store a time, and asks for the highest that it has been told. The answer is {@code ToLane.TimeKept}. */
+    record AskTime(int lane, long round, long time) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(70).writeVarint(lane).writeVarint(round).writeVarint(time);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -269,6 +277,7 @@ public sealed interface ToServer extends Message {
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
             case 56 -> new ForceConfirmed(Outage.read(in));
+            case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

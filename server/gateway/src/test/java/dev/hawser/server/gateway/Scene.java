@@ -27,6 +27,8 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -53,6 +55,8 @@ final class Scene implements Mesh {
     final ScriptedLeader second = new ScriptedLeader(this, 2);
     final List<ScriptedLeader> leaders = new ArrayList<>(List.of(first, second));
     final Heap heap = Heap.boundless();
+    final Map<Integer, Long> storeTimes = new HashMap<>();
+    final List<Integer> silentStores = new ArrayList<>();
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -174,8 +178,22 @@ final class Scene implements Mesh {
         var in = new ByteReader(parcel);
         in.readLong();
         while (in.hasMore()) {
+            if (to.kind() == Mailbox.Kind.SERVER) {
+                answer(to.server(), (ToServer.AskTime) ToServer.read(in));
+                continue;
+            }
             ToGroup message = ToGroup.read(in);
             carry(message, () -> leaders.get(to.number() - 1).receive(message));
+        }
+    }
+
+    private void answer(int store, ToServer.AskTime ask) {
+        if (!silentStores.contains(store)) {
+            var parcel = new ByteWriter().writeLong(0);
+            long time = storeTimes.merge(store, ask.time(), Math::max);
+            new ToLane.TimeKept(ask.round(), time).write(parcel);
+            loop.execute(() ->
+                    Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }
     }
 

@@ -44,6 +44,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public List<Integer> stores() {
+        return List.of(11, 12, 13);
+    }
+
+    @Override
     public int groupCount() {
         return groupCount;
     }

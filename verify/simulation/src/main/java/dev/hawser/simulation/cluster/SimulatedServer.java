@@ -13,6 +13,8 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.meters.Meters;
+import dev.hawser.server.meters.Trace;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -202,7 +204,7 @@ public final class SimulatedServer {
         }
     }
 
-    private final class ServerWorld implements World {
+    private final class ServerWorld implements World, Meters {
         private final SimulatedProcess owner;
         private final Mesh mesh;
         private final Disk mounted;
@@ -212,6 +214,25 @@ public final class SimulatedServer {
             this.mesh = mesh;
             this.mounted = mounted;
         }
+
+        @Override
+        public Meters meters() {
+            return this;
+        }
+
+        @Override
+        public void noteRoundWithoutMajority() {
+            cluster.roundsWithoutMajorityNanos().add(cluster.timeline().instantNanos());
+        }
+
+        @Override
+        public void time(Timing timing, long micros) {}
+
+        @Override
+        public void time(Trace.Stage stage, String label, long micros) {}
+
+        @Override
+        public void count(Access access) {}
 
         @Override
         public Loop loop(String name) {

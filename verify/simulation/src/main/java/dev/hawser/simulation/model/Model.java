@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.function.Supplier;
 
 /** Collects what was done to the subjects and seen of them, and checks it all once every outcome is known. */
@@ -19,6 +20,7 @@ public final class Model {
 
     private final Map<Subject<?>, Versions<?>> versions = new HashMap<>();
     private final Map<Subject<?>, Long> unknowableAfter = new HashMap<>();
+    private final List<Committed> commits = new ArrayList<>();
     private final List<Committed> writers = new ArrayList<>();
     private final List<Runnable> checks = new ArrayList<>();
 
@@ -47,6 +49,7 @@ public final class Model {
 
     public void committed(Attempt attempt, long time, long beganNanos, long confirmedNanos) {
         var commit = new Committed(attempt, time, beganNanos, confirmedNanos);
+        commits.add(commit);
         if (time > attempt.snapshotTime()) {
             writers.add(commit);
         } else {
@@ -118,7 +121,30 @@ public final class Model {
         }
     }
 
-    /** Times may order two commits against real time only if no state can show it. */
+    /**
+     * Throws if a writer has no later time than a commit that was confirmed before it began. Outcomes that are unknown do not matter.
+     *
+     * @param cutOffNanos when a gateway went on without a majority of the stores. That excuses the two calls that it may have served
+     */
+    public void checkOrderOfTimes(NavigableSet<Long> cutOffNanos) {
+        for (Committed later : writers) {
+            for (Committed earlier : commits) {
+                Violation.require(
+                        earlier.confirmedNanos() >= later.beganNanos()
+                                || earlier.time() < later.time()
+                                || wasUnderWayAtAny(earlier, cutOffNanos)
+                                || wasUnderWayAtAny(later, cutOffNanos),
+                        () -> later + " has no later time than " + earlier + ", which had been confirmed");
+            }
+        }
+    }
+
+    private static boolean wasUnderWayAtAny(Committed commit, NavigableSet<Long> nanos) {
+        Long next = nanos.ceiling(commit.beganNanos());
+        return next != null && next <= commit.confirmedNanos();
+    }
+
+    /** Even in a partition, times may order two commits against real time only if no object can show it. */
     private void checkRealTime() {
         for (int i = 0; i < writers.size(); i++) {
             Committed first = writers.get(i);

@@ -135,6 +135,7 @@ public final class Audit {
         Report report = checker.check();
         Violation.require(report.isClean(), report::toString);
         jobs.forEach(this::checkToldTime);
+        model.checkOrderOfTimes(cluster.roundsWithoutMajorityNanos());
         if (jobs.stream().allMatch(job -> job.fate() != Fate.UNKNOWN)) {
             model.check();
         }

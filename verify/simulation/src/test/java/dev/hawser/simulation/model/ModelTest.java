@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.TransactionId;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class ModelTest {
@@ -62,6 +63,16 @@ class ModelTest {
         model.committed(attempt(0, new Step<>(queue.enqueue(2), "done")), 10, 300, 400);
 
         assertThatThrownBy(model::check).hasMessageContaining("which had been confirmed");
+    }
+
+    @Test
+    void findsUnrelatedWritersOrderedAgainstRealTimeUnlessAGatewayWasCutOffWhileOneRan() {
+        model.committed(increment(0, 1), 20, 100, 200);
+        model.committed(attempt(0, new Step<>(new QueueSubject("berth").enqueue(1), "done")), 10, 300, 400);
+
+        model.checkOrderOfTimes(new TreeSet<>(List.of(350L)));
+        assertThatThrownBy(() -> model.checkOrderOfTimes(new TreeSet<>(List.of(50L, 250L, 450L))))
+                .hasMessageContaining("has no later time");
     }
 
     @Test

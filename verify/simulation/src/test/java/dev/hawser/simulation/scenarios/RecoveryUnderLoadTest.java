@@ -53,7 +53,8 @@ class RecoveryUnderLoadTest {
         List<Long> chases = timesOf(message -> message instanceof ToGroup.Detour);
         story.passMillis(2_000);
 
-        assertThat(writers.commits()).isGreaterThan(40);
+        // A call may take 400 ms, and 60 ms more for the time round before its attempt.
+        assertThat(writers.commits()).isGreaterThan(8 * 2_000 / 460);
         assertThat(chases.size()).isLessThan(writers.commits() / 10);
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.commits;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
@@ -25,18 +26,21 @@ final class InFlight {
 
     final AttemptId id;
     final boolean writes;
-    final long rank;
     final int bytes;
     final Committer from;
     final Tally tally = new Tally();
     final List<Integer> groups;
 
-    /** What the groups are asked: for their votes, or later to recheck its reads. */
-    List<Request> requests;
+    /** What the groups are asked: for their votes, or later to recheck its reads. There is none while it waits for a time round. */
+    List<Request> requests = List.of();
 
     /** What to do about the attempt's turn once there is a verdict. */
-    final Runnable afterVerdict;
+    private Runnable afterVerdict;
 
+    /** Its wait for a time round: before it is sent, or before it is confirmed. */
+    Timer timeWait = Timer.NONE;
+
+    long rank;
     long takenAtMicros;
 
     /** Whether the groups are only asked for the votes that another copy may have got. */
@@ -57,15 +61,22 @@ final class InFlight {
 
     boolean rechecking;
 
-    InFlight(Attempt attempt, long rank, int bytes, Committer from, List<Request> requests, Runnable afterVerdict) {
+    InFlight(Attempt attempt, int bytes, Committer from, List<Integer> groups, Runnable afterVerdict) {
         this.id = AttemptId.of(attempt);
         this.writes = !attempt.writesNothing();
-        this.rank = rank;
         this.bytes = bytes;
         this.from = from;
-        this.requests = requests;
         this.afterVerdict = afterVerdict;
-        this.groups = requests.stream().map(request -> request.group).toList();
+        this.groups = groups;
+    }
+
+    /** Stops asking the groups, and ends its turn. */
+    void endRequests() {
+        requests.forEach(Request::abandon);
+        requests = List.of();
+        Runnable once = afterVerdict;
+        afterVerdict = () -> {};
+        once.run();
     }
 
     /** Returns the request to the group, if its vote is still awaited. */

@@ -1,11 +1,13 @@
 package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Fenced;
 import dev.hawser.server.safety.Findings;
@@ -39,6 +41,7 @@ public final class Resolver {
     private static final int ARBITER = 1;
 
     private final Routes routes;
+    private final TimeRounds rounds;
     private final Catalog catalog;
     private final Map<Question, Inquiry> inquiries = new HashMap<>();
 
@@ -50,8 +53,9 @@ public final class Resolver {
     /** The adopter is 0 for a resolution. */
     private record Question(TxId id, long adopter) {}
 
-    public Resolver(Routes routes, Catalog catalog) {
+    public Resolver(Routes routes, TimeRounds rounds, Catalog catalog) {
         this.routes = routes;
+        this.rounds = rounds;
         this.catalog = catalog;
     }
 
@@ -119,6 +123,8 @@ public final class Resolver {
         private @Nullable Findings findings;
         private long startedAtMicros;
         private long askedAtMicros;
+        private boolean concluded;
+        private Timer timeWait = Timer.NONE;
 
         Inquiry(Question question) {
             this.id = question.id();
@@ -155,7 +161,9 @@ public final class Resolver {
         void tick(long repeatMicros) {
             long nowMicros = routes.loop().nowMicros();
             if (nowMicros - startedAtMicros >= routes.silence().patienceMicros()) {
-                fail(new Problem(Problem.Code.UNAVAILABLE, "the outcome still depends on groups " + awaited()));
+                fail(new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        concluded ? "no store answers" : "the outcome still depends on groups " + awaited()));
             } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();
             }
@@ -174,13 +182,18 @@ public final class Resolver {
 
         private void concludeIfSettled() {
             Outcome outcome = Objects.requireNonNull(findings).outcome();
-            if (outcome != null) {
-                end();
-                answers.forEach(answer -> answer.accept(outcome));
+            if (outcome != null && !concluded) {
+                concluded = true;
+                // Like a verdict, the news of a commit waits until later calls must get later times.
+                timeWait = rounds.tell(outcome.time(), () -> {
+                    end();
+                    answers.forEach(answer -> answer.accept(outcome));
+                });
             }
         }
 
         private void end() {
+            timeWait.cancel();
             inquiries.remove(new Question(id, adopter));
             pursued.remove(this);
             pursueMore();

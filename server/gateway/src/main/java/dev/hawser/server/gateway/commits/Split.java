@@ -108,7 +108,7 @@ final class Split {
     }
 
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
-    List<Encoded> messages(int lane, long rank, int bytes) {
+    List<Encoded> messages(int lane, long rank, long after, int bytes) {
         boolean readOnly = whole.writesNothing();
         if (isWithdrawn()) {
             var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
@@ -123,7 +123,7 @@ final class Split {
             var own = new Attempt(whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts);
             Message message = readOnly
                     ? new ToGroup.Check(lane, own, movedInto(group))
-                    : new ToGroup.Validate(lane, groups, own, group == lastVoter, movedInto(group));
+                    : new ToGroup.Validate(lane, groups, own, group == lastVoter, movedInto(group), after);
             messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
         }
         return messages;

@@ -214,6 +214,11 @@ public final class FrameStream {
         return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - Math.max(view, startTime));
     }
 
+    /** See {@link dev.hawser.server.gateway.lane.Caller#expectCommitAt}. */
+    public void want(long time) {
+        open.want(routes, time);
+    }
+
     /** See {@link dev.hawser.server.gateway.lane.Caller#confirm}. */
     public void confirm(ToProcess.Committed commit) {
         if (hurry.addBehindAnother(commit.time())) {

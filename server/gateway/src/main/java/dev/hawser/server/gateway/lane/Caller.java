@@ -27,6 +27,9 @@ public interface Caller {
     /** Has a hint go out with the grant that follows it. */
     void hint(ToProcess.HotKey hint, boolean isLedHere);
 
+    /** Has the session's groups close the time of a commit that is about to be confirmed. The time must be a server's. */
+    void expectCommitAt(long time);
+
     /** Tells of a commit, and sends a frame that holds it as soon as there can be one. The time must be a server's. */
     void confirm(ToProcess.Committed commit);
 

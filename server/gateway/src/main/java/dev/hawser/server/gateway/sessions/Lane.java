@@ -20,6 +20,7 @@ import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.gateway.turns.SeniorReaders;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.Heap;
@@ -91,7 +92,9 @@ public final class Lane {
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
-        var turns = new Turns(shared.settings, routes, counts, shared.memory, shared.seniorReaders);
+        var rounds =
+                new TimeRounds(number, loop, courier, shared.clock, shared.catalog, paths.silence(), shared.meters);
+        var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,
                 shared.reception,
@@ -99,10 +102,12 @@ public final class Lane {
                 shared.authenticator,
                 shared.accessLog,
                 routes,
+                rounds,
                 new Pacer(loop, shared.settings.beatMicros()),
-                new Commits(shared.settings, routes, shared.catalog, turns, counts, shared.memory, shared.meters),
+                new Commits(
+                        shared.settings, routes, rounds, shared.catalog, turns, counts, shared.memory, shared.meters),
                 turns,
-                new Resolver(routes, shared.catalog),
+                new Resolver(routes, rounds, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new FullHeaps(shared.heap),
                 shared.replies,
@@ -117,6 +122,7 @@ public final class Lane {
     }
 
     public void start() {
+        services.rounds().start();
         courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, this::take);
         paths.onNewLeader(loop, group -> {
             services.turns().leaderChanged(group);
@@ -172,6 +178,8 @@ public final class Lane {
     private void take(int server, ToLane message) {
         if (message instanceof ToLane.Voted voted) {
             services.commits().take(voted);
+        } else if (message instanceof ToLane.TimeKept kept) {
+            services.rounds().take(server, kept);
         } else if (message instanceof ToLane.Rechecked rechecked) {
             services.commits().take(rechecked);
         } else if (message instanceof ToLane.TurnReady ready) {
@@ -207,6 +215,7 @@ public final class Lane {
     }
 
     private void tick() {
+        services.rounds().tick(tickMicros);
         services.commits().tick();
         services.turns().tick();
         services.resolver().tick();

@@ -18,6 +18,7 @@ import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ record Services(
         Authenticator authenticator,
         AccessLog accessLog,
         Routes routes,
+        TimeRounds rounds,
         Pacer pacer,
         Commits commits,
         Turns turns,

@@ -340,6 +340,11 @@ final class Session implements Caller {
     }
 
     @Override
+    public void expectCommitAt(long time) {
+        frames.want(time);
+    }
+
+    @Override
     public void confirm(ToProcess.Committed commit) {
         frames.confirm(commit);
     }

@@ -14,6 +14,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.TurnReady;
@@ -41,17 +42,24 @@ public final class Turns {
 
     private final GatewaySettings settings;
     private final Routes routes;
+    private final TimeRounds rounds;
     private final Counts counts;
     private final Budget budget;
     private final SeniorReaders seniorReaders;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
 
     public Turns(
-            GatewaySettings settings, Routes routes, Counts counts, MemoryBudget memory, SeniorReaders seniorReaders) {
+            GatewaySettings settings,
+            Routes routes,
+            TimeRounds rounds,
+            Counts counts,
+            MemoryBudget memory,
+            SeniorReaders seniorReaders) {
         this.seniorReaders = seniorReaders;
         this.settings = settings;
         this.budget = new Budget(MAX_TURNS, MAX_TURNS_PER_SESSION, memory);
         this.routes = routes;
+        this.rounds = rounds;
         this.counts = counts;
     }
 
@@ -137,8 +145,14 @@ public final class Turns {
             }
         });
         turns.put(ask.id(), turn);
-        turn.queue();
+        turn.queue(rounds);
         return true;
+    }
+
+    /** Returns what {@link TimeRounds#learn} has found while the session's turn for the id waited, or 0. */
+    public long timeLearnedFor(Caller caller, TxId id) {
+        Turn turn = turns.isEmpty() ? null : turns.get(id);
+        return turn != null && turn.taker.caller.equals(caller) ? turn.learnedTime() : 0;
     }
 
     /** Ends the id's turn, if the session has one. */

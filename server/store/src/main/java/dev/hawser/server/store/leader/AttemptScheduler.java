@@ -246,6 +246,7 @@ final class AttemptScheduler {
             turns.leave(request.id.id(), request.turnRequest);
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
+        batcher.orderAfter(request.after, command);
         batcher.log(command, hot ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
     }
 
@@ -316,6 +317,8 @@ final class AttemptScheduler {
         final List<Integer> groups;
         final Attempt attempt;
         final List<Integer> movedIn;
+        /** It must get a later time than this. */
+        final long after;
 
         /** The request for a turn that it came under. A later one is its rerun's, after another group has denied it. */
         final int turnRequest;
@@ -333,6 +336,7 @@ final class AttemptScheduler {
             this.groups = message.groups();
             this.attempt = message.attempt();
             this.movedIn = message.movedIn();
+            this.after = message.after();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
         }

@@ -1,0 +1,104 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A call that begins after another has returned gets the later time. Each of three stores has one group to itself, and two processes each
+ * use only one store's gateway and group. The first store's clock leaps ahead.
+ */
+class OrderOfTimesTest {
+    private final Scenario story = new Scenario(Shape.plain(1, 3, 3).withGatewaysOnStores());
+    private final SimulatedServer ahead = story.leaderOf("share2");
+    private final SimulatedServer behind = story.leaderOf("share1");
+    private final SimulatedServer third = story.leaderOf("share0");
+    private final SimulatedClient first = connect(ahead, "share2");
+    private final SimulatedClient second = connect(behind, "share1");
+
+    @Test
+    void thoughTheirServersCannotHearEachOther() {
+        story.cluster.network().partition(ahead.host()::equals, behind.host()::equals);
+
+        for (int round = 0; round < 20; round++) {
+            long earlier = commitAfterALeap();
+            assertThat(commit(second, "share1")).isGreaterThan(earlier);
+        }
+    }
+
+    @Test
+    void thoughTheOnlyStoreThatBothReachHasLostPowerInBetween() {
+        story.cluster.network().partition(ahead.host()::equals, behind.host()::equals);
+        long earlier = commitAfterALeap();
+
+        ahead.cutPower();
+        third.cutPower();
+        behind.cutPower();
+        third.start();
+        behind.start();
+        story.passMillis(2_000);
+
+        assertThat(commit(second, "share1")).isGreaterThan(earlier);
+    }
+
+    @Test
+    void andNeitherWaitsForAGroupThatIsLost() {
+        third.cutPower();
+        long startMicros = story.cluster.timeline().nowMicros();
+
+        long earlier = commit(first, "share2");
+
+        assertThat(commit(second, "share1")).isGreaterThan(earlier);
+        assertThat(story.cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(20));
+    }
+
+    @Test
+    void aGroupThatOutlivesMostStoresWaitsForThemOnlyOnce() {
+        third.cutPower();
+        behind.cutPower();
+        long startMicros = story.cluster.timeline().nowMicros();
+
+        for (int call = 0; call < 20; call++) {
+            commit(first, "share2");
+        }
+
+        assertThat(story.cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(1_200));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void thoughNoMessageCanPassBetweenTheirSides() {
+        story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
+
+        long earlier = commitAfterALeap();
+
+        assertThat(commit(second, "share1")).isGreaterThan(earlier);
+    }
+
+    private long commitAfterALeap() {
+        story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(10));
+        return commit(first, "share2");
+    }
+
+    private SimulatedClient connect(SimulatedServer gateway, String share) {
+        SimulatedClient client = story.cluster.newClient(20, List.of(gateway));
+        story.cluster.network().partition(client.name()::equals, host -> !host.equals(gateway.host()));
+        return story.cluster.connect(client, List.of(share));
+    }
+
+    private long commit(SimulatedClient client, String share) {
+        Outcome<?> outcome = story.await(client.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.untilDurable(),
+                        tx -> client.share(share).counter("n").add(tx, 1)));
+        return ((Outcome.Committed<?>) outcome).time();
+    }
+}
