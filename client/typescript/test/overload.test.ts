@@ -256,6 +256,27 @@ test.each([0, 4000])('a cut-off after an outage of %i ms makes a process refuse 
   expect(outcomes).toEqual([]);
 });
 
+test('just after an outage, calls that wait for turns are not refused while the queue may be quick', async () => {
+  const { gateway, outcomes, rewrite } = await standingView();
+  let time = 200;
+  const passWithNews = async (ms: number, ...unavailable: number[]) => {
+    for (let left = ms; left > 0; left -= STEP_MS) {
+      await gateway.endFrame(++time);
+      await gateway.pulse(...unavailable);
+      await vi.advanceTimersByTimeAsync(STEP_MS);
+    }
+  };
+  await passWithNews(4000, YARD_ID);
+  await gateway.pulse();
+  await gateway.opened(REOPEN_REQUEST, YARD_ID);
+  await passWithNews(100);
+
+  for (const key of ['a', 'b', 'c']) await gateway.deny(rewrite(key), key, 7);
+  await passWithNews(400);
+
+  expect(outcomes).toEqual([]);
+});
+
 test('just after an outage only one call of a share waits for a turn, and later several do again', async () => {
   const { gateway, outcomes, rewrite } = await standingView();
   let time = 200;

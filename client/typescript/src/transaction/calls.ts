@@ -108,6 +108,7 @@ export class Calls {
   #refusalAtOnce(deadlineMs: number, id: TransactionId | undefined): Refused | undefined {
     if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
     this.#review();
+    this.#outages.onNewCall();
     if (this.admission.defersBodies && this.admission.refuses(deadlineMs)) return this.refusalByAdmission();
     if (id === undefined || this.ids.spend(id)) return undefined;
     return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');

@@ -31,7 +31,8 @@ export interface TurnWait {
 export class Lines {
   /** Those who wait behind each key's holder, each with what tells it that it holds the key now. */
   readonly #byKey = new Map<string, Map<Member, () => void>>();
-  readonly #awaitingTurns = new Map<number, Map<Member, unknown>>();
+  /** Those who await turns in each share, each with when it asked. */
+  readonly #awaitingTurns = new Map<number, Map<Member, number>>();
 
   constructor(
     private readonly forecast: WaitForecast,
@@ -68,8 +69,8 @@ export class Lines {
   /** The calls that await turns in one share count as a line too, since each holds off other processes for as long as it waits. */
   awaitTurn(share: number, firstLossMs: number): TurnWait {
     const member = { firstLossMs };
-    const waiting = this.#awaitingTurns.get(share) ?? new Map<Member, unknown>();
-    this.#awaitingTurns.set(share, waiting.set(member, undefined));
+    const waiting = this.#awaitingTurns.get(share) ?? new Map<Member, number>();
+    this.#awaitingTurns.set(share, waiting.set(member, performance.now()));
     return {
       retryAfterMsIfRefused: (deadlineMs) => this.#retryAfterMsIfRefused(share, waiting, member, deadlineMs),
       end: () => {
@@ -86,14 +87,19 @@ export class Lines {
     deadlineMs: number,
   ): number | undefined {
     const [first = member] = line.keys();
-    if (first === member) return undefined;
     const nowMs = performance.now();
     const firstWaitedMs = nowMs - first.firstLossMs;
     const refuses =
-      this.outages.refuses(share, nowMs - member.firstLossMs) ||
-      (line.size > TUNING.leastInFlight && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
+      this.#isBacklog(share, member, nowMs) ||
+      (first !== member && line.size > TUNING.leastInFlight && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
     if (!refuses) return undefined;
     this.forecast.onRefused();
     return this.forecast.retryAfterBehindMs(firstWaitedMs);
+  }
+
+  /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */
+  #isBacklog(share: number, member: Member, nowMs: number): boolean {
+    const [[oldest, askedAtMs] = [member, nowMs]] = this.#awaitingTurns.get(share) ?? [];
+    return oldest !== member && this.outages.refuses(share, nowMs - member.firstLossMs, nowMs - askedAtMs);
   }
 }

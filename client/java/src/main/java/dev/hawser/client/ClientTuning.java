@@ -88,6 +88,11 @@ public record ClientTuning(
         return 5 * sweepMicros;
     }
 
+    /** Returns how long a request for a turn must wait to show that the leader's queue is slow. Chance seldom makes one wait so long. */
+    public long slowQueueMicros() {
+        return staleViewMicros / 2;
+    }
+
     /** Returns the least time that an attempt is allowed for its answer. A deadline is noticed up to a sweep late. */
     public long leastAnswerMicros() {
         return 2 * sweepMicros;

@@ -70,6 +70,7 @@ final class Lines {
         private int linesAwaited;
         private @Nullable ShareHandle awaitedShare;
         private @Nullable ShareHandle turnShare;
+        private long turnWaitBeganMicros;
         private long arrival;
 
         Member(Call call) {
@@ -129,11 +130,12 @@ final class Lines {
         }
 
         /** Holds just the key that the call queues for at the leader, if any, and counts it among those that await turns there. */
-        void holdOnly(@Nullable ShareKey key) {
+        void holdOnly(@Nullable ShareKey key, long nowMicros) {
             leaveAllBut(key == null ? Set.of() : Set.of(key));
             if (key != null) {
                 takeIfFree(key);
                 turnShare = key.share;
+                turnWaitBeganMicros = nowMicros;
                 awaitingTurns
                         .computeIfAbsent(turnShare, unused -> new LinkedHashSet<>())
                         .add(this);
@@ -195,18 +197,27 @@ final class Lines {
 
         private long judge(ShareHandle share, Set<Member> line, long nowMicros, long allowedMicros) {
             Member first = line.iterator().next();
-            if (equals(first)) {
-                return 0;
-            }
             long waitedMicros = first.call.diagnosis.sinceFirstLossMicros(nowMicros);
-            boolean refuses = outages.refuses(share.id(), call.diagnosis.sinceFirstLossMicros(nowMicros), nowMicros)
-                    || (line.size() > tuning.leastInFlight()
+            boolean refuses = isBacklog(share, nowMicros)
+                    || (!equals(first)
+                            && line.size() > tuning.leastInFlight()
                             && forecast.predictedWaitBehindMicros(waitedMicros) > allowedMicros);
             if (!refuses) {
                 return 0;
             }
             forecast.onRefused(1);
             return forecast.retryAfterBehindMicros(waitedMicros);
+        }
+
+        /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */
+        private boolean isBacklog(ShareHandle share, long nowMicros) {
+            Set<Member> atLeader = awaitingTurns.get(share);
+            Member oldest = atLeader == null ? this : atLeader.iterator().next();
+            return !equals(oldest)
+                    && outages.refuses(
+                            share.id(),
+                            call.diagnosis.sinceFirstLossMicros(nowMicros),
+                            nowMicros - oldest.turnWaitBeganMicros, nowMicros);
         }
 
         private boolean isBeingWritten(ShareKey key) {

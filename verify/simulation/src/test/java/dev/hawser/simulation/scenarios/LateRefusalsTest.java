@@ -63,7 +63,6 @@ class LateRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
     void aBurstJustAfterAnOutageOnlyWaits() {
         var writer = new Writer(story, story.shares);
         assertThat(failuresOfABurst(writer)).isEmpty();
