@@ -119,7 +119,6 @@ public final class Server {
         clock.witness(savedTime);
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
-        timekeeper = new Timekeeper(loop, courier, clock, clockFile, savedTime);
 
         var copy = new DirectoryCopy(self.id(), loop, diskChores, DirectoryFile.labellingFor(self.id(), world.disk()));
         control = new Control(
@@ -138,6 +137,7 @@ public final class Server {
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         forceOrders = new ForceOrders(control, courier);
         catalog = new ServerCatalog(control, clock, new Admin(control, forceOrders, chores, survey), deletions);
+        timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
             membership.learn(directory);
@@ -283,7 +283,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
-                this::onAskTime,
+                timekeeper,
                 forceOrders,
                 this::forceRejoin);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
@@ -307,6 +307,7 @@ public final class Server {
             shutdown.drainGateway();
         }
         witnesses.tick();
+        timekeeper.tick();
         reconcile();
         if (replicas != null) {
             keepingUp.tick(replicas.statuses());
@@ -339,12 +340,6 @@ public final class Server {
             timekeeper.save();
         }
         witnesses.save();
-    }
-
-    private void onAskTime(int from, ToServer.AskTime ask) {
-        if (replicas != null && control.copy().saved() != null) {
-            timekeeper.onAsk(from, ask);
-        }
     }
 
     private boolean isHolder(Directory directory) {

@@ -25,7 +25,7 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
-        Courier.Handler<ToServer.AskTime> timekeeper,
+        Timekeeper timekeeper,
         ForceOrders forceOrders,
         BiConsumer<Integer, Outage> forceRejoin)
         implements Courier.Handler<ToServer> {
@@ -33,7 +33,11 @@ record ServerMailbox(
     @Override
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.AskTime ask) {
-            timekeeper.handle(from, ask);
+            timekeeper.onAskTime(from, ask);
+        } else if (message instanceof ToServer.AskClock ask) {
+            timekeeper.onAskClock(from, ask);
+        } else if (message instanceof ToServer.ClockShown shown) {
+            timekeeper.onClockShown(from, shown);
         } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from)) {
                 paths.onLeading(leading.group(), from, leading.term(), leading.settled());

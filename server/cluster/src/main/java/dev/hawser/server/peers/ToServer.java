@@ -242,6 +242,22 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** A store that has started asks for the receiver's clock. It is answered only by a server that counts it among the stores. */
+    record AskClock(long run) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(71).writeLong(run);
+        }
+    }
+
+    /** Answers {@code AskClock}. */
+    record ClockShown(long run, long time) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(72).writeLong(run).writeVarint(time);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -278,6 +294,8 @@ public sealed interface ToServer extends Message {
             case 55 -> new AskRemembered(in.readLong());
             case 56 -> new ForceConfirmed(Outage.read(in));
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
+            case 71 -> new AskClock(in.readLong());
+            case 72 -> new ClockShown(in.readLong(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

@@ -8,8 +8,13 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -47,6 +52,36 @@ class OrderOfTimesTest {
         story.passMillis(2_000);
 
         assertThat(commit(second, "share1")).isGreaterThan(earlier);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thoughTheOnlyStoreThatBothReachHasLostItsDiskInBetween(boolean hasAnOldOne) {
+        SimulatedDisk other = hasAnOldOne ? third.disk().copy() : new SimulatedDisk(new Dice(1));
+        story.passMillis(3_000);
+        story.cluster.network().partition(ahead.host()::equals, behind.host()::equals);
+        long earlier = commitAfterALeap();
+
+        third.swapDisk(other);
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(500));
+        third.start();
+
+        assertThat(commit(second, "share1")).isGreaterThan(earlier);
+    }
+
+    @Test
+    void thoughNewStoresHaveMadeAMajorityOfThoseThatWereNotTold() {
+        SimulatedClient beside = connect(third, "share0");
+        story.cluster.network().partition(third.host()::equals, Set.of(ahead.host(), behind.host())::contains);
+        long earlier = commitAfterALeap();
+
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(800));
+        story.cluster.meshes().makeLate(behind.id(), Micros.ofMillis(800));
+        story.cluster.addServer(true, false).start();
+        story.cluster.addServer(true, false).start();
+        story.cluster.await(() -> third.catalog().stores().size() == 5, Micros.ofMillis(700), () -> "they have joined");
+
+        assertThat(commit(beside, "share0")).isGreaterThan(earlier);
     }
 
     @Test
