@@ -15,6 +15,8 @@ import java.util.function.Predicate;
 
 /** Gives a cluster orders and reads its status, as an operator would. For one thread. */
 public final class Operator {
+    private static final String OVERLOAD = "overload:";
+
     private final BinaryOperator<String> admin;
     private final Duration pause;
     private String lastAnswer = "none";
@@ -38,12 +40,18 @@ public final class Operator {
                 .allMatch(group -> caughtUp(group) > group.wanted().size() / 2);
     }
 
-    /**
-     * Tells whether every server is up and every replica has caught up, so that another disk may be lost. An overload does not
-     * count against that, since a busy machine can turn any load into one.
-     */
+    /** Tells whether the status names no problem and every replica has caught up. */
     public static boolean isWhole(ClusterStatus status) {
-        return status.problems().stream().allMatch(problem -> problem.startsWith("overload:"))
+        return isWholeButForOverload(status) && !isOverloaded(status);
+    }
+
+    public static boolean isOverloaded(ClusterStatus status) {
+        return status.problems().stream().anyMatch(problem -> problem.startsWith(OVERLOAD));
+    }
+
+    /** Tells whether every server is up and every replica has caught up, so that another disk may be lost. */
+    public static boolean isWholeButForOverload(ClusterStatus status) {
+        return status.problems().stream().allMatch(problem -> problem.startsWith(OVERLOAD))
                 && status.groups().stream()
                         .allMatch(group -> caughtUp(group) == group.replicas().size());
     }

@@ -62,6 +62,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
         // After a violation, more faults would only bury its traces.
         for (int round = 1; Waits.since(startNanos).compareTo(duration) < 0 && !diary.hasViolation(); round++) {
             diary.note("round %d: so far %s".formatted(round, clients.progress()));
+            referee.noteWhetherOverloaded();
             if (shape.zones > 0 && round % ROUNDS_PER_ZONE_OUTAGE == 1) {
                 referee.demandSettled();
                 nemesis.withoutAZone(referee::demandService);

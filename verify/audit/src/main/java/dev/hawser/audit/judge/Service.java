@@ -31,7 +31,6 @@ final class Service {
 
     private final History history;
     private final Verdict verdict;
-    private int refusedInAftermath;
 
     private Service(History history, Verdict verdict) {
         this.history = history;
@@ -107,12 +106,7 @@ final class Service {
                 boolean ranOutOfTime =
                         work.ended != null && List.of("CONFLICT", "IN_DOUBT").contains(work.ended.reason());
                 boolean failed = ranOutOfTime || work.told() == Result.REFUSED || work.told() == Result.UNKNOWN;
-                boolean kept = !failed || work.lostItsId();
-                if (!kept && Aftermath.explains(history, work)) {
-                    refusedInAftermath++;
-                } else {
-                    verdict.check(promise, kept, () -> span + " " + work);
-                }
+                verdict.check(promise, !failed || work.lostItsId(), () -> span + " " + work);
             }
         }
     }
@@ -207,7 +201,6 @@ final class Service {
                                 / 1e9));
             }
         }
-        verdict.note("Refusals that were allowed in the aftermath of an outage: " + refusedInAftermath);
         verdict.note("Longest time that a share went without a commit: " + gaps);
         verdict.note("Seconds in which the header passed between connections over 20 times: " + hotSeconds());
         verdict.note("Moves that the cluster chose: "

@@ -241,8 +241,8 @@ class DoctoredRecordTest {
     }
 
     @Test
-    void aBacklogMayBeShedOnlyJustAfterAnOutageAndOnlyBehindAnotherCall() {
-        assertThat(refused(waiting(afterAnOutage()), "OVERLOADED", 16)).isEmpty();
+    void noCallMayBeRefusedAsOverloadOverFiveSecondsAfterAnOutage() {
+        assertThat(refused(waiting(afterAnOutage()), "OVERLOADED", 16)).containsExactly(Promise.CALM);
         assertThat(refused(waiting(afterAnOutage()), "OVERLOADED", 17.1)).containsExactly(Promise.CALM);
         assertThat(refused(afterAnOutage(), "OVERLOADED", 16)).containsExactly(Promise.CALM);
         assertThat(refused(waiting(new Story().span(Condition.FAULT, 2, 10)), "OVERLOADED", 16))

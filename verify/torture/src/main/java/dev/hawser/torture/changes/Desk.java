@@ -62,7 +62,7 @@ final class Desk {
         demand(
                 what,
                 status -> status.settled()
-                        && Operator.isWhole(status)
+                        && Operator.isWholeButForOverload(status)
                         && zones.breaches(status).isEmpty()
                         && condition.test(status));
     }

@@ -40,6 +40,7 @@ public final class Referee implements Closeable {
     private final Resolver resolver;
     private final Clients clients;
     private Duration slowestResolution = Duration.ZERO;
+    private boolean excusesOverload = true;
 
     /** Connects to a cluster that is up, and creates the run's shares. The addresses are those of its gateways at the time. */
     public Referee(Supplier<String> addresses, Load load, Diary diary) throws IOException {
@@ -70,6 +71,11 @@ public final class Referee implements Closeable {
         return hawser;
     }
 
+    /** Must be called before faults. A busy machine can turn any load into an overload, but no fault may leave one behind. */
+    public void noteWhetherOverloaded() {
+        excusesOverload = operator.ask().filter(Operator::isOverloaded).isPresent();
+    }
+
     /** Demands that every replica and leader gets to where it belongs. */
     public void demandSettled() {
         demand(ClusterStatus::settled, "the cluster has not settled");
@@ -96,7 +102,7 @@ public final class Referee implements Closeable {
         Duration untilMajorities = Waits.since(healedNanos);
         Duration untilResolved = demandOutcomes(unknown);
         if (demand(status -> isNothingInDoubtSince(healedNanos, status), "a commit is still in doubt")
-                && demand(Operator::isWhole, "the cluster is not whole")) {
+                && demand(excusesOverload ? Operator::isWholeButForOverload : Operator::isWhole, "the cluster is not whole")) {
             diary.note("majorities after %s, %d unknown resolved %s later, whole after %s"
                     .formatted(
                             Diary.seconds(untilMajorities),
