@@ -10,6 +10,8 @@ import java.util.List;
 
 /** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
+    int group();
+
     /**
      * Continues a group's feed, for a hub that has exactly the previous index, and of the previous era.
      *

@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
@@ -10,10 +11,12 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -118,15 +121,41 @@ class OrderOfTimesTest {
         assertThat(commit(second, "share1")).isGreaterThan(earlier);
     }
 
+    /** The times are in the wrong order, as above. A short cut ends before the console sets a share aside. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "5000, false", "0, true", "5000, true"})
+    void butNoViewShowsThatOnceTheCutHasHealed(int longerMillis, boolean watchesOnTheFirstSide) {
+        SimulatedClient console = connect(watchesOnTheFirstSide ? ahead : behind, "share1", "share2");
+        List<Snapshot> seen = new ArrayList<>();
+        console.hawser().watch(Runnable::run, (snapshot, changes) -> seen.add(snapshot));
+        Runnable mend = story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
+        commitAfterALeap();
+        commit(second, "share1");
+        story.passMillis(longerMillis);
+
+        // The second side's clocks are the last to hear of the leap.
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(watchesOnTheFirstSide ? 200 : 0));
+        mend.run();
+        story.passMillis(3_000);
+
+        assertThat(seen)
+                .filteredOn(snapshot -> snapshot.unavailableShares().isEmpty())
+                .map(snapshot -> List.of(
+                        console.share("share2").counter("n").get(snapshot),
+                        console.share("share1").counter("n").get(snapshot)))
+                .doesNotContain(List.of(0L, 1L))
+                .endsWith(List.of(1L, 1L));
+    }
+
     private long commitAfterALeap() {
         story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(10));
         return commit(first, "share2");
     }
 
-    private SimulatedClient connect(SimulatedServer gateway, String share) {
+    private SimulatedClient connect(SimulatedServer gateway, String... shares) {
         SimulatedClient client = story.cluster.newClient(20, List.of(gateway));
         story.cluster.network().partition(client.name()::equals, host -> !host.equals(gateway.host()));
-        return story.cluster.connect(client, List.of(share));
+        return story.cluster.connect(client, List.of(shares));
     }
 
     private long commit(SimulatedClient client, String share) {

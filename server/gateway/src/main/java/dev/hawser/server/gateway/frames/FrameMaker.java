@@ -13,6 +13,7 @@ final class FrameMaker {
     private final ShareSet open;
     private final Joins joins;
     private final MovedCopies movedCopies;
+    private final HealedCuts healedCuts;
     private final Hurry hurry;
     private final Cadence cadence;
     private final Probes probes;
@@ -25,6 +26,7 @@ final class FrameMaker {
             ShareSet open,
             Joins joins,
             MovedCopies movedCopies,
+            HealedCuts healedCuts,
             Hurry hurry,
             Cadence cadence,
             Probes probes,
@@ -34,6 +36,7 @@ final class FrameMaker {
         this.open = open;
         this.joins = joins;
         this.movedCopies = movedCopies;
+        this.healedCuts = healedCuts;
         this.hurry = hurry;
         this.cadence = cadence;
         this.probes = probes;
@@ -51,6 +54,7 @@ final class FrameMaker {
         if (capture == null) {
             return null;
         }
+        capture.skipViewsBelow(healedCuts.lowestView());
         boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
         if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
             return null;

@@ -37,6 +37,7 @@ public final class FrameStream {
     private final ShareSet aside = new ShareSet();
 
     private final MovedCopies movedCopies;
+    private final HealedCuts healedCuts;
     private final Joins joins;
     private final DeletionNotices deletions;
     private final Hurry hurry;
@@ -81,12 +82,13 @@ public final class FrameStream {
         this.bookmarks = bookmarks;
         this.view = view;
         this.movedCopies = new MovedCopies(routes, bookmarks);
+        this.healedCuts = new HealedCuts(routes, open);
         this.joins =
                 new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
-        this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, hurry, cadence, probes, this::hurry);
+        this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, healedCuts, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
         movedCopies.add(shares, Collections.nCopies(shares.size(), view));
@@ -259,7 +261,7 @@ public final class FrameStream {
         }
         open.want(routes, routes.clock().now());
         bookmarks.tell();
-        return new ToProcess.Excerpt(runs);
+        return new ToProcess.Excerpt(healedCuts.isAnyAhead() ? List.of() : runs);
     }
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#isBehindOutside}. */
@@ -402,6 +404,7 @@ public final class FrameStream {
                 return;
             }
             movedCopies.onFrame(open);
+            healedCuts.onFrame();
             viewUnderWay = next.view();
             probeUnderWay = probes.advance(open, next.view());
             writer.begin(next);

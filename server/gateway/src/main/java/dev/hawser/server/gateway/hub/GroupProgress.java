@@ -28,6 +28,8 @@ public final class GroupProgress {
     private volatile Bookmark fed;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
+    private volatile long roundAtReturn;
+    private long silentSinceMicros = Long.MAX_VALUE;
     private long highestAskedRound;
     private long highestHeardRound;
     private long fedAtMicros;
@@ -106,8 +108,22 @@ public final class GroupProgress {
         feedStalled = stalled;
     }
 
-    void askedIn(long round) {
+    void askedIn(long round, long nowMicros) {
         highestAskedRound = round;
+        silentSinceMicros = Math.min(silentSinceMicros, nowMicros);
+    }
+
+    /** Must precede the taking of any message. If a question from before the given moment has met only silence, the group returns. */
+    void onMessage(long longAgoMicros, long round) {
+        if (silentSinceMicros < longAgoMicros) {
+            roundAtReturn = round;
+        }
+        silentSinceMicros = Long.MAX_VALUE;
+    }
+
+    /** Returns the last round that had begun when the group was last heard after a long silence, or 0. */
+    public long roundAtReturn() {
+        return roundAtReturn;
     }
 
     /** Tells whether the group has answered its last question, so that any silence since is only because nobody has asked. */

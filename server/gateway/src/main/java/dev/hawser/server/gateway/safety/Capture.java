@@ -119,6 +119,11 @@ public final class Capture {
         return 0;
     }
 
+    /** Keeps the frame from stopping below the time, which may be {@link GroupProgress#UNKNOWN}. */
+    public void skipViewsBelow(long time) {
+        lowest = Math.max(lowest, time);
+    }
+
     public long lowest() {
         return lowest;
     }
