@@ -23,6 +23,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
 | `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
+| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | Not yet checked. |
 
 ## As strict
 
@@ -81,3 +82,6 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | Not yet read by a second person. |
 | `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | Not yet read by a second person. |
 | `BoundedMemoryTest`, steady overwrites | It pauses 50 ms between bursts. Without that, history overshot to 99% of its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). All its checks stay, and it now also demands that history stops below two thirds of the heap. |
+| The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
+| Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. |
+| The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |

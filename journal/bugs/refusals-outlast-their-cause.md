@@ -1,15 +1,20 @@
 # Refusals go on after an outage or an overload has ended
 
-Reports: K34. Harm: broken promise. State: open.
+Reports: K34. Harm: broken promise. State: partly fixed.
 
 **How it showed.** Half a second after a group was back, most of a burst of 100 calls was refused as `OVERLOADED`. The same burst only waited before the outage. Callers that try again can be refused for 26 s.
 
-**Cause.** For up to 6.5 s after an outage a client refuses any call that has waited 120 ms in a line, and retries look like more overload.
+**Cause.** For up to 6.5 s after an outage a client refused any call that had waited 120 ms in a line, however quickly the line moved. It also stopped after 2 s without a refusal, even if it had made no call in them.
+So in `HotKeyBacklogTest` a third of the processes shed nothing, and left a backlog for which the others went on refusing. And in an overload, retries look like more overload.
 
-**Fix.** Not tried yet. The audit's `Aftermath.isShed` excuses these refusals, and goes with the fix.
+**Fix.** In both clients, a backlog is now shed only while the process's oldest request for a turn in the share has waited over half a second, and the quiet 2 s count from its first call. The audit no longer excuses these refusals, and torture excuses only an overload that was there before a round's faults.
 
-**Cost.** None yet.
+With that test's calls drawn in eight ways, the last refused call now begins 0.1 to 0.4 s after the slow seconds, against 0.9 to 2.2 s. The p99 of the normal seconds is 140 to 344 ms, against 313 to 1,853. Later seconds have 133 to 209.
 
-**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` is expected to fail.
+*Callers that try again* are left. A thousand that each try again after a refusal offer more than the cluster serves, and act just as an overload does until all of them are let in. So only a pause in refusing can tell, and each pause gives a true overload 1.5 s of queue.
 
-**For users.** Calls may be refused as overloaded for some seconds after an outage or an overload has ended.
+**Cost.** About 700 calls of the slow seconds are refused in that test, where 500 were.
+
+**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` is expected to fail.
+
+**For users.** Callers that at once repeat each call that is refused as overloaded can keep the refusals going for 26 s, or for as long again as the overload lasted. The cluster works at full speed meanwhile.

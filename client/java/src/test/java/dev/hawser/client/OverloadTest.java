@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
 class OverloadTest extends ClientStory {
@@ -98,6 +99,20 @@ class OverloadTest extends ClientStory {
 
         assertThat(failed.size()).isEqualTo(refusedBefore);
         assertThat(committed - committedBefore).isEqualTo(10_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
+    void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
+        run(2, () -> start(5));
+        run(10, () -> start(20));
+        Runnable keepAThousandInProgress = () -> start(1_000 - (started - committed - failed.size()));
+        run(7, keepAThousandInProgress);
+
+        int refusedBefore = failed.size();
+        run(1, keepAThousandInProgress);
+
+        assertThat(failed.size()).isEqualTo(refusedBefore);
     }
 
     @Test
