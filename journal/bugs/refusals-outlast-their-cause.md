@@ -12,9 +12,10 @@ So in `HotKeyBacklogTest` a third of the processes shed nothing, and left a back
 With that test's calls drawn in eight ways, the last refused call now begins 0.1 to 0.4 s after the slow seconds, against 0.9 to 2.2 s. The p99 of the normal seconds is 140 to 344 ms, against 313 to 1,853. Later seconds have 133 to 209.
 
 *Callers that try again* are left. A thousand that each try again after a refusal offer more than the cluster serves, and act just as an overload does until all of them are let in. So only a pause in refusing can tell, and each pause gives a true overload 1.5 s of queue.
+The gaps between pauses used to double, and now stay at 26 s. A pause every 6.5 s was tried. It made the expected failure pass, but the p99 in a true overload on hot keys rose past the 5 s that `HotKeyBacklogTest` allows.
 
 **Cost.** About 700 calls of the slow seconds are refused in that test, where 500 were.
 
-**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` is expected to fail.
+**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` is expected to fail.
 
-**For users.** Callers that at once repeat each call that is refused as overloaded can keep the refusals going for 26 s, or for as long again as the overload lasted. The cluster works at full speed meanwhile.
+**For users.** Callers that at once repeat each call that is refused as overloaded can keep the refusals going for up to 26 s. The cluster works at full speed meanwhile.

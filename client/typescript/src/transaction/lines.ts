@@ -91,7 +91,9 @@ export class Lines {
     const firstWaitedMs = nowMs - first.firstLossMs;
     const refuses =
       this.#isBacklog(share, member, nowMs) ||
-      (first !== member && line.size > TUNING.leastInFlight && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
+      (first !== member &&
+        line.size > TUNING.leastInFlight &&
+        this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
     if (!refuses) return undefined;
     this.forecast.onRefused();
     return this.forecast.retryAfterBehindMs(firstWaitedMs);

@@ -94,11 +94,10 @@ export class WaitForecast {
     return this.#growing.periods >= PERIODS_OF_A_TREND && !this.#pausesRefusals;
   }
 
-  /** It does so after four times the memory, and whenever that has doubled. A queue that serves nothing would learn nothing by it. */
+  /** It does so each time that the overload has lasted for four times the memory. A queue that serves nothing would learn nothing by it. */
   get #pausesRefusals(): boolean {
     const { periods } = this.#growing;
-    const memories = 2 ** Math.floor(Math.log2(periods / PERIODS));
-    return memories > 2 && periods - memories * PERIODS < PERIODS_OF_A_TREND && this.#mostServed > 0;
+    return periods > PERIODS && periods % (4 * PERIODS) < PERIODS_OF_A_TREND && this.#mostServed > 0;
   }
 
   #excessOver(perMs: number): number {

@@ -217,7 +217,8 @@ final class Lines {
                     && outages.refuses(
                             share.id(),
                             call.diagnosis.sinceFirstLossMicros(nowMicros),
-                            nowMicros - oldest.turnWaitBeganMicros, nowMicros);
+                            nowMicros - oldest.turnWaitBeganMicros,
+                            nowMicros);
         }
 
         private boolean isBeingWritten(ShareKey key) {

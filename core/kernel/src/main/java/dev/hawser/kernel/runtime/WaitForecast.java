@@ -13,8 +13,8 @@ package dev.hawser.kernel.runtime;
  * <p>Nothing is refused while the work in hand does not grow. So a burst, or a caller that keeps a fixed number of calls in
  * progress, only waits, and refusals stop when the overload does. Refused calls count as growth, or refusing would hide its own cause.
  *
- * <p>Callers that try again after a refusal then look like an overload that never ends. So after four times the memory, and
- * whenever that has doubled, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
+ * <p>Callers that try again after a refusal then look like an overload that never ends. So each time that it has lasted
+ * for four times the memory, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -22,6 +22,9 @@ public final class WaitForecast {
 
     /** A burst can span two periods. */
     private static final int PERIODS_OF_A_TREND = 3;
+
+    /** Each pause gives a true overload a queue, so they cannot come much sooner. */
+    private static final int PERIODS_BETWEEN_PAUSES = 4 * PERIODS;
 
     private final long periodMicros;
     private final double[] servedInPeriods = new double[PERIODS];
@@ -154,8 +157,9 @@ public final class WaitForecast {
 
     /** A queue that serves nothing has nothing to learn from a pause. */
     private boolean pausesRefusals() {
-        long memories = Long.highestOneBit(growingPeriods / PERIODS);
-        return memories > 2 && growingPeriods - memories * PERIODS < PERIODS_OF_A_TREND && mostServed > 0;
+        return growingPeriods > PERIODS
+                && growingPeriods % PERIODS_BETWEEN_PAUSES < PERIODS_OF_A_TREND
+                && mostServed > 0;
     }
 
     private double capacityPerMicro() {

@@ -59,6 +59,19 @@ class WaitForecastTest {
     }
 
     @Test
+    void callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas() {
+        run(110, 20, 10);
+        int callers = 1_000;
+        for (int step = 0; step < 3_000; step++) {
+            step(Math.max(0, callers - waiting), 10);
+        }
+
+        refused = 0;
+        step(callers - waiting, 10);
+        assertThat(refused).isZero();
+    }
+
+    @Test
     void aBurstIsRefusedNothingHoweverLarge() {
         waiting = 50_000;
         run(20, 5, 10);
@@ -92,21 +105,25 @@ class WaitForecastTest {
 
     private void run(int seconds, int arrivalsPerStep, int capacityPerStep) {
         for (int step = 0; step < 100 * seconds; step++) {
-            forecast.advance(nowMicros, waiting);
-            for (int i = 0; i < arrivalsPerStep; i++) {
-                if (waiting >= ALWAYS_TAKEN && forecast.predictedWaitMicros(waiting, 0) > DEADLINE_MICROS) {
-                    forecast.onRefused(1);
-                    refused++;
-                } else {
-                    waiting++;
-                }
-            }
-            for (int i = 0; i < capacityPerStep && waiting > 0; i++) {
-                forecast.onServed();
-                waiting--;
-                served++;
-            }
-            nowMicros += STEP_MICROS;
+            step(arrivalsPerStep, capacityPerStep);
         }
+    }
+
+    private void step(int arrivals, int capacity) {
+        forecast.advance(nowMicros, waiting);
+        for (int i = 0; i < arrivals; i++) {
+            if (waiting >= ALWAYS_TAKEN && forecast.predictedWaitMicros(waiting, 0) > DEADLINE_MICROS) {
+                forecast.onRefused(1);
+                refused++;
+            } else {
+                waiting++;
+            }
+        }
+        for (int i = 0; i < capacity && waiting > 0; i++) {
+            forecast.onServed();
+            waiting--;
+            served++;
+        }
+        nowMicros += STEP_MICROS;
     }
 }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody is refused as overload for trouble that is over, or that is another group's. The gateway has one lane. */
 class LateRefusalsTest {

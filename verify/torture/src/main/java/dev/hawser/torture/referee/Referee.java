@@ -102,7 +102,9 @@ public final class Referee implements Closeable {
         Duration untilMajorities = Waits.since(healedNanos);
         Duration untilResolved = demandOutcomes(unknown);
         if (demand(status -> isNothingInDoubtSince(healedNanos, status), "a commit is still in doubt")
-                && demand(excusesOverload ? Operator::isWholeButForOverload : Operator::isWhole, "the cluster is not whole")) {
+                && demand(
+                        excusesOverload ? Operator::isWholeButForOverload : Operator::isWhole,
+                        "the cluster is not whole")) {
             diary.note("majorities after %s, %d unknown resolved %s later, whole after %s"
                     .formatted(
                             Diary.seconds(untilMajorities),

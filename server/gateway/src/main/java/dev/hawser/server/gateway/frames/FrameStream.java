@@ -88,7 +88,8 @@ public final class FrameStream {
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
-        this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, healedCuts, hurry, cadence, probes, this::hurry);
+        this.maker = new FrameMaker(
+                routes, counts, open, joins, movedCopies, healedCuts, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
         shares.forEach(open::add);
         movedCopies.add(shares, Collections.nCopies(shares.size(), view));
