@@ -281,6 +281,27 @@ class LostMoveTest {
     }
 
     @Test
+    void aGatewayFindsAShareThatHasLeftAGroupWhichHasLostAllTraceOfIt() {
+        saveDisksOf(3);
+        moveTo(3);
+        var sealed = Wiretap.keep(story.cluster, (to, message) -> isSealedPiece(message));
+        var unused = writer.hawser().adminAsync("move", Json.write(Order.forMove(SHARE, 4)));
+        story.cluster.await(() -> !sealed.isEmpty(), Micros.ofSeconds(5), () -> "it is sealed");
+        story.passMillis(20);
+        stores.get(3).kill();
+        loseAndForce(List.of(stores.get(2)));
+        SimulatedClient client = story.cluster.newClient(0);
+        var opening = client.open(List.of(SHARE));
+        story.passMillis(1_000);
+
+        stores.get(3).start();
+        awaitArrivalIn(4);
+
+        story.await(opening);
+        assertThat(count(client)).isEqualTo(100);
+    }
+
+    @Test
     void aTargetConfirmsNothingBeforeTheFirstPieceOfAShareThatWasSetAside() {
         assertThat(countAfterAnAddThatComesBeforeTheFirstPiece(() -> {})).isEqualTo(110);
     }

@@ -78,6 +78,11 @@ final class Copier {
         }
     }
 
+    /** Tells whether a request has long gone unanswered, as it does in a group that knows nothing of the share. */
+    boolean isStalled() {
+        return pulls.stream().anyMatch(pull -> pull.nextChunk == 0 && pull.waitedTicks >= FIRST_PATIENCE_TICKS);
+    }
+
     void leaderChanged() {
         pulls.forEach(Pull::restart);
     }

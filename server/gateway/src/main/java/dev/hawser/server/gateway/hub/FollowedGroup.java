@@ -126,6 +126,11 @@ final class FollowedGroup {
                 .toList();
     }
 
+    /** See {@link Copier#isStalled}. */
+    boolean isCopyingStalled() {
+        return copier.isStalled();
+    }
+
     /** Lets go of a share that has moved, though the feed has not shown its seal. The hub then copies it afresh. */
     void giveUp(ShareTap tap, int move, int holder) {
         awaited.removeIf(share -> share.tap().equals(tap));
