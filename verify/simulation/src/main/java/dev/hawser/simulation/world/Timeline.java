@@ -84,7 +84,7 @@ public final class Timeline {
     }
 
     /** Mixes a message and its moment into the fingerprint. */
-    void witness(byte[] message) {
+    public void witness(byte[] message) {
         fingerprint = (fingerprint * 31 + nowMicros) * 31 + Arrays.hashCode(message);
     }
 
