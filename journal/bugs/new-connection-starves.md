@@ -12,9 +12,9 @@ At first its first *long* wait drew. That put writers who had just been served a
 Turns on a share that the identity may only read draw within their [ration](readers-keep-writers-out.md). A ticket that has moved up leaves a holder its whole lease.
 A lot at the leader was set aside, as it could not serve a turn in several groups.
 
-**Cost.** The wait of a new connection has no bound, only a chance. So that it seldom lasts three rounds, such a process is served up to about twice as often as one that keeps its place.
+**Cost.** The wait of a new connection has no bound, only a chance. So that it seldom lasts three rounds, such a process is served up to two and a half times as often as one that keeps its place.
 Behind turns that are longer than a quarter of its patience, its chance is smaller, since a turn must end while its lot counts. Beside four writers with bodies of 8 s, a script had none of 16 tries served, and each of them had 4 or 5.
 A second call on the same key in one connection has no lot, and must be tried again there. Two turns in several groups can wait for each other for one lease. No format changes, but a leader now takes a repeated request with an older rank.
 
 **Test.** `SlowHandoffsTest.scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers`, in one group and in two, and two tests of lots in `TurnTakingTest`, which all fail without the lots. It [replaces](../changed-tests.md) the expected failure.
-On real processes, with a round of 28 s, the 40 now made 5 to 14 commits each in 110 s, and the other 360 made 3 to 5. Nobody waited over 47 s.
+On real processes, with a round of about 24 s, the 40 now made 9 to 15 commits each in 110 s, and the other 360 made 4 to 6. Nobody waited over 37 s.
