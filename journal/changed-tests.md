@@ -42,6 +42,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The stories of `server/replication` that force a group, and `Storm` | They give the order through `Cluster.force`, which first surveys the logs, as the command does. | The same replicas get it, with the same demands. |
 | `ForcingTest.aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone` | It sets the floor after its move, and is no longer expected to fail. | The directory always does. It fails without the fix. |
 | `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It is gone. | Its second order is now refused, as the first has worked. The same story without that order passes. |
+| `LostHistoryTest`, the rollbacks | They also lose the other servers' questions about what those have seen committed. | Those would now stop the groups, which `LateWitnessTest` demands. The stories still test a loss that no store has noticed, with the same assertions. |
+| `OrdersTest` in `server/cluster` | It gives each era a term. | The same demands. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |
 | `ViewsTest` and `OutcomesTest` in Java | The scripted gateway confirms the view before a second open returns. A bound is denied with its own reason. | The same demands. |

@@ -8,15 +8,17 @@ Reports: P10. Harm: lost data. State: partly fixed.
 
 **Fix.** A folder whose files were copied [is noticed by itself](old-copies-start-a-stopped-group.md). For a volume that was rolled back, the other servers are witnesses: each store tells them how far its log has got, which they save, and asks them before it starts its replicas. If one remembers more, the groups count as incomplete. An answer that comes after the wait of one second stops the replicas.
 
-If no server that remembers more is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms, and the last second before a crash of their own. A store that ran on out of reach and was started again may have written as many flushes as it had lost, and then passes.
+A store that has run on out of reach may have written as many flushes as it had lost. So every server also [remembers how far each group has committed](old-copies-start-a-stopped-group.md), which no later write makes up for, and the group stops at the first contact.
+
+**What is left, and is given up.** While no server that remembers more is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms, and the last second before a crash of their own, and a group that has had 1,000 elections since passes for forced.
 
 **Cost.** Three new messages between servers, and a small file that every server replaces once a second. With one replica, a start waits a second if a server is down, and a folder that was copied needs `force-rejoin`.
 
-**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first three of `SoleVoterTest`, which failed before the fix. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
+**Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first three of `SoleVoterTest`, which failed before the fix. So did `LateWitnessTest.itDoesSoThoughItHasOutgrownWhatWasLostAndRestarted`, before the second part. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
 
 **For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that remembers later writes.
 
 **Review.** A second person found that the argument went too far: witnesses forgot everything when they restarted, so stopping the cluster, rolling one volume back and starting it went unnoticed. That was the expected failure. Witnesses now save what they know, and the story passes as `itStaysStoppedThoughTheOthersHaveRestartedToo`. The expected failure now rolls back all volumes.
 
 **Review.** Seed 179 of `SeedsTest` showed a false alarm. A server with a new disk restarted within a second, before it had saved that the disk was trusted, and a witness still remembered the old one. Two such servers stopped their groups.
-The trust is now saved at the first tick, and the seed passes with the same losses of disks. A restart before that tick can still raise the alarm.
+The trust is now saved at the first tick, and the seed passes with the same losses of disks. A disk without the file now counts as new, so a restart before that tick raises no alarm either. `LateWitnessTest.aNewDiskThatRestartsWithinItsFirstTickIsNotCalledOld` removes the file to get there, and failed before.

@@ -11,13 +11,14 @@ With one replica, a drained server that came back from an old copy led the group
 `Ballots` elects nobody if half of four or six voters are incomplete. A rejoining replica of a data group neither votes nor stands until its server has read a fresh directory, and then backs no log below that floor.
 Group 0 goes by the newest directory that has been heard. Noticing copied folders, keeping the newer copy, and noticing two histories of the directory have their own pages.
 
-**What cannot be fixed.** Let group 0's voters be 1, 2 and 3 at time *t*, and let two be replaced later. Roll all three volumes back to *t*, and let no other server be reachable. Now take a second cluster that lost power at *t*.
+**What cannot be fixed, and is given up.** Let group 0's voters be 1, 2 and 3 at time *t*, and let two be replaced later. Roll all three volumes back to *t*, and let no other server be reachable. Now take a second cluster that lost power at *t*.
 The three servers hold the same bytes in both, and can get only each other's messages, so they act alike. The second cluster has lost nothing and must serve, so the first serves too. Only one of its present voters has lost a disk.
 We checked this argument, and it holds for any rule that sees only the folders and the messages. It takes something from outside: a counter that cannot be rolled back, or an operator's consent at every cold start.
-The first contact with a newer server [stops the fork](two-histories-of-the-directory-mix.md), and destroys nothing.
+The first contact with a newer server stops the fork, and destroys nothing: [the whole servers](two-histories-of-the-directory-mix.md) if the directory has lost a version, and otherwise [each group that has lost a commit](old-copies-start-a-stopped-group.md).
+`ForkedDirectoryTest.aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing` and `LateWitnessTest` hold that. A fork that has had about 1,000 elections by then is no longer told from a forced history.
 A sole voter whose own volume is rolled back, with no server in reach that knows better, is the same case, also just after it was replaced and before the directory has heard so.
 
-**For users.** If the servers that held the directory at some earlier time start with no newer server in reach, and each was rolled back to a snapshot of that time or has been down since, apart from fewer than half that start empty, they serve the old state as if they had only lost power.
+**For users.** If the servers that held the directory at some earlier time start with no newer server in reach, and each was rolled back to a snapshot of that time or has been down since, apart from fewer than half that start empty, they serve the old state as if they had only lost power, until they meet a newer server.
 
 **Cost.** A move waits while a voter that stays is down, until that one is back or is removed. A cold start of a data group, or a restart of its sole voter, waits for group 0, and each start of a replica adds one read of the directory.
 Two empty disks among four voters need a force. No format changes.

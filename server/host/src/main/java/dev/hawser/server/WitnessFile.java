@@ -1,5 +1,7 @@
 package dev.hawser.server;
 
+import java.util.List;
+import dev.hawser.server.peers.Progress;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Keeps what {@link Witnesses} know through a restart. A file that is old or damaged only makes a worse witness.
  *
  * <pre>
- * checksum of the rest (4 bytes) | trusted at (varint) | for each store: its id, flushes and time (varints)
+ * checksum of the rest (4 bytes) | trusted at (varint) | a list of the groups' progress | for each store: its id, flushes and time (varints)
  * </pre>
  */
 final class WitnessFile {
@@ -32,7 +34,7 @@ final class WitnessFile {
     private final AtomicBoolean saving = new AtomicBoolean();
 
     /** @param trustedAt a cluster time by which every earlier loss on this server's own disk had been noticed */
-    record Memory(long trustedAt, Map<Integer, Flushed> heardByStore) {}
+    record Memory(long trustedAt, Map<Integer, Flushed> heardByStore, Map<Integer, Progress> seenByGroup) {}
 
     WitnessFile(Disk disk, Loop diskLoop) {
         this.disk = disk;
@@ -40,25 +42,32 @@ final class WitnessFile {
     }
 
     /** It blocks. */
+ boolean exists() throws IOException {
+ return disk.list().contains(NAME);
+ }
+
+ /** It blocks. */
     Memory load() throws IOException {
         Map<Integer, Flushed> heard = new TreeMap<>();
-        if (!disk.list().contains(NAME)) {
-            return new Memory(0, heard);
-        }
+ Map<Integer, Progress> seen = new TreeMap<>();
+ if (!exists()) {
+ return new Memory(0, heard, seen);
+ }
         ByteBuffer bytes;
         try (Disk.File file = disk.open(NAME)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
             file.read(0, bytes);
         }
         if (bytes.capacity() <= Integer.BYTES || bytes.getInt(0) != checksum(bytes)) {
-            return new Memory(0, heard);
+            return new Memory(0, heard, seen);
         }
         var in = new ByteReader(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
         long trustedAt = in.readVarint();
-        while (in.hasMore()) {
+        in.readList(Progress::read).forEach(progress -> seen.put(progress.bookmark().group(), progress));
+ while (in.hasMore()) {
             heard.put(in.readInt(), Flushed.readFields(in));
         }
-        return new Memory(trustedAt, heard);
+        return new Memory(trustedAt, heard, seen);
     }
 
     /** Starts saving, unless the disk is still busy with the last. */
@@ -67,7 +76,8 @@ final class WitnessFile {
             return;
         }
         var out = new ByteWriter().writeVarint(memory.trustedAt());
-        memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
+        out.writeList(List.copyOf(memory.seenByGroup().values()), Progress::write);
+ memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
         ByteBuffer bytes =
                 ByteBuffer.allocate(Integer.BYTES + out.size()).putInt(0).put(out.toArray());
         bytes.putInt(0, checksum(bytes));

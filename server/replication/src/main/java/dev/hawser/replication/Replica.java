@@ -45,6 +45,12 @@ public interface Replica {
      */
     void forceRejoin(Position furthest);
 
+    /**
+     * Says that the leader of this term lacks commits which the group had confirmed. All replicas then count as incomplete, and keep their
+     * files, until an operator forces the group. The machine hears nothing within the call.
+     */
+    void stopFork(int term);
+
     /** Returns the end of its log. */
     Position last();
 

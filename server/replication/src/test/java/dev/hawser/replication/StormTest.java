@@ -38,6 +38,11 @@ class StormTest {
                 : new Storm(seed).withForces().withTwins());
     }
 
+    @Test
+    void noConfirmedCommandIsLostIfSoundReplicasAreForcedWhileAnotherRunsTwice() {
+        runSeeds(seed -> (seed % 2 == 0 ? new Storm(seed) : new Storm(seed).focused()).withForcesBesideTwins());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

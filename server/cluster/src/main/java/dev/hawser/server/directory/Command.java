@@ -121,15 +121,15 @@ public sealed interface Command extends Message {
      *
      * @param forces how many forces there have been, with any that an operator has ordered of the leader's replica
      */
-    record BeginEra(long era, int forces, int idsToSkip) implements Command {
+    record BeginEra(long era, int term, int forces, int idsToSkip) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.with(state.directory().beginningEra(era, forces, idsToSkip));
+            return state.with(state.directory().beginningEra(era, term, forces, idsToSkip));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeLong(era).writeVarint(forces).writeVarint(idsToSkip);
+            out.writeByte(40).writeLong(era).writeVarint(term).writeVarint(forces).writeVarint(idsToSkip);
         }
     }
 
@@ -527,7 +527,7 @@ public sealed interface Command extends Message {
             case 22 -> new AskDelete(in.readInt(), in.readVarint());
             case 23 -> new CallOffDelete(in.readInt());
             case 29 -> new HoldShares();
-            case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt());
+            case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());
             case 51 -> new Refuse(Problem.read(in));

@@ -61,10 +61,9 @@ public record Directory(
      * Returns the version with which a leader begins its era. After a force it skips ids for shares, since the versions that were lost may
      * have given some out, and groups may still hold objects under those.
      */
-    Directory beginningEra(long era, int forces, int idsToSkip) {
-        boolean isForced = forces > history.forces();
-        History next = history.nextIn(era, Math.max(forces, history.forces()));
-        return isForced
+    Directory beginningEra(long era, int term, int forces, int idsToSkip) {
+ History next = history.nextIn(era, term, forces);
+ return next.forces() > history.forces()
                 ? new Directory(
                         cluster, secret, placement, next, provenance, layout.allStarted(), shares.skipping(idsToSkip))
                 : new Directory(cluster, secret, placement, next, provenance, layout, shares);

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.replication.Replica;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
@@ -11,9 +12,10 @@ import dev.hawser.server.peers.Eras;
  *
  * @param eras each leader of group 0 has begun one, with a version of its own
  * @param forces how often an operator has forced group 0
+ * @param term group 0's term when the present era began
  */
-public record History(long version, Eras eras, int forces) {
-    static final History FOUNDED = new History(1, Eras.NONE, 0);
+public record History(long version, Eras eras, int forces, int term) {
+    static final History FOUNDED = new History(1, Eras.NONE, 0, 0);
 
     /** Every update of a copy carries them all. */
     private static final int MAX_ERAS = 1_024;
@@ -75,19 +77,21 @@ public record History(long version, Eras eras, int forces) {
     }
 
     History next() {
-        return new History(version + 1, eras, forces);
+        return new History(version + 1, eras, forces, term);
     }
 
-    History nextIn(long era, int nextForces) {
-        return new History(version + 1, eras.begin(era, version + 1, MAX_ERAS), nextForces);
+    /** The replicas that knew of a force may all have restarted, so it also counts if only the terms that it has skipped show it. */
+    History nextIn(long era, int nextTerm, int knownForces) {
+        int shownForces = nextTerm - term >= Replica.TELLING_TERMS ? forces + 1 : forces;
+        return new History(version + 1, eras.begin(era, version + 1, MAX_ERAS), Math.max(shownForces, knownForces), nextTerm);
     }
 
     public void write(ByteWriter out) {
         eras.write(out.writeVarint(version));
-        out.writeVarint(forces);
+        out.writeVarint(forces).writeVarint(term);
     }
 
     public static History read(ByteReader in) {
-        return new History(in.readVarint(), Eras.read(in), in.readInt());
+        return new History(in.readVarint(), Eras.read(in), in.readInt(), in.readInt());
     }
 }

@@ -21,12 +21,13 @@ public sealed interface ToServer extends Message {
      *
      * @param roundMicros how long its batches since the last announcement took to replicate, on average, or 0 if there were none
      * @param loggedBytes the size of those batches
+     * @param index the last batch that it has applied, which lies in that era
      */
-    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes) implements ToServer {
+    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes, long era, long index) implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
-            out.writeVarint(roundMicros).writeVarint(loggedBytes);
+            out.writeVarint(roundMicros).writeVarint(loggedBytes).writeLong(era).writeVarint(index);
         }
     }
 
@@ -226,6 +227,15 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Answers {@code ToGroup.AskKept}: the group has those commits, or an operator has given them up. */
+    record Kept(Progress asked, Progress present) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            asked.write(out.writeByte(57));
+            present.write(out);
+        }
+    }
+
     /** Tells a server of a history that has parted from its own: the sender's, or the one that has stopped the sender. */
     record OtherHistory(History history) implements ToServer {
         @Override
@@ -261,8 +271,8 @@ public sealed interface ToServer extends Message {
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), in.readVarint());
-            case 2 ->
+            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readLong(), in.readVarint());
+ case 2 ->
                 new Alive(
                         in.readLong(),
                         in.readVarint(),
@@ -293,6 +303,7 @@ public sealed interface ToServer extends Message {
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
             case 56 -> new ForceConfirmed(Outage.read(in));
+            case 57 -> new Kept(Progress.read(in), Progress.read(in));
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
             case 71 -> new AskClock(in.readLong());
             case 72 -> new ClockShown(in.readLong(), in.readVarint());

@@ -61,10 +61,10 @@ class OrdersTest {
     @Test
     void aForcedDirectoryCannotSayThatAFounderHasNeverStarted() {
         apply(new Command.GrowTo(4));
-        apply(new Command.BeginEra(1, 0, 0));
+        apply(new Command.BeginEra(1, 1, 0, 0));
         assertThat(apply(new Command.StartFirst(3, 1))).isNull();
 
-        apply(new Command.BeginEra(3, 1, 100));
+        apply(new Command.BeginEra(3, 2, 1, 100));
 
         assertThat(apply(new Command.StartFirst(4, 1))).isNotNull();
     }

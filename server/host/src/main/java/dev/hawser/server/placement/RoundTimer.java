@@ -62,9 +62,14 @@ final class RoundTimer implements StateMachine {
                 replica.forceRejoin(furthest);
             }
 
-            @Override
-            public Position last() {
-                return replica.last();
+ @Override
+ public void stopFork(int term) {
+ replica.stopFork(term);
+ }
+
+ @Override
+ public Position last() {
+ return replica.last();
             }
 
             @Override

@@ -35,8 +35,9 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         HOLDING,
         ABSTENTION,
         COMPARE,
-        COMPARED
-    }
+        COMPARED,
+ FORKED
+ }
 
     public boolean rejoining() {
         return credential.kind() == Credential.Kind.REJOINING;
@@ -78,7 +79,9 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Replaced replaced) {
             out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
-        } else if (message instanceof Message.Inquiry) {
+        } else if (message instanceof Message.Forked forked) {
+ out.writeEnum(Kind.FORKED).writeVarint(forked.term());
+ } else if (message instanceof Message.Inquiry) {
             out.writeEnum(Kind.INQUIRY);
         } else if (message instanceof Message.Holding holding) {
             holding.last().write(out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()));
@@ -139,7 +142,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
-            case INQUIRY -> new Message.Inquiry();
+            case FORKED -> new Message.Forked(readTerm(in));
+ case INQUIRY -> new Message.Inquiry();
             case HOLDING -> new Message.Holding(in.readBoolean(), Position.read(in));
             case ABSTENTION -> new Message.Abstention(in.readLong());
             case COMPARE -> new Message.Compare(Position.read(in));

@@ -56,6 +56,9 @@ public sealed interface Message {
     /** Tells an incarnation that the log has admitted a later one of its server, so that it must rejoin. */
     record Replaced(long incarnation) implements Message {}
 
+    /** Says that the leader of this term was found to lack confirmed commits, so that the group must stop. */
+    record Forked(int term) implements Message {}
+
     /** Asks a replica what it holds, before an operator's force passes over it. */
     record Inquiry() implements Message {}
 

@@ -32,7 +32,8 @@ final class Context {
     private long incarnation;
     private Credential credential = Credential.REJOINING;
     private @Nullable Position directorysFloor;
-    private boolean acceptsLoss;
+    private @Nullable Fork fork;
+ private boolean acceptsLoss;
     private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
@@ -85,6 +86,20 @@ final class Context {
         startedOver = true;
         incarnation = loop.random().nextLong();
         credential = Credential.REJOINING;
+    }
+
+    /** Returns the fork that has stopped this replica, if the group has not been forced since. */
+    @Nullable
+    Fork fork() {
+        return fork == null || fork.wasForcedBy(log.state().term()) ? null : fork;
+    }
+
+    void stopAt(Fork found) {
+        fork = found;
+        acceptsLoss = false;
+        startedEmpty = false;
+        startOver();
+        log.markIncomplete(() -> {});
     }
 
     /** Notes that the last of a server's admissions is about this run. */
@@ -142,6 +157,9 @@ final class Context {
 
     /** Lets the replica vote, now that it holds all that it may have lost. The caller repeats it until it is admitted. */
     void readmit(Position entry) {
+ if (fork() != null) {
+ return;
+ }
         if (!completing && !log.isIncomplete()) {
             credential = Credential.admittedBy(entry);
             acceptsLoss = false;

@@ -39,6 +39,7 @@ public final class Storm {
     private boolean loaded = true;
     private boolean hasTwins;
     private boolean hasForces;
+ private boolean forcesBesideTwin;
     private @Nullable Node twin;
 
     public Storm(long seed) {
@@ -79,13 +80,19 @@ public final class Storm {
         return this;
     }
 
+    /** Goes on forcing the other servers once one has a stand-in. */
+    public Storm withForcesBesideTwins() {
+        forcesBesideTwin = true;
+        return withForces().withTwins();
+    }
+
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
         load();
         for (int i = 0; i < FAULTS; i++) {
             strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
-            if (hasForces && twin == null && random.nextBoolean()) {
+            if (hasForces && (twin == null || forcesBesideTwin) && random.nextBoolean()) {
                 force();
             }
             if (hasTwins) {

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -49,6 +50,31 @@ class ForkedDirectoryTest {
         assertThat(gateway.catalog().share("public")).isNull();
         assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
         assertThat(keys(gateway, "public")).isEmpty();
+    }
+
+    @Test
+    void aForceCountsThoughAllReplicasRestartBeforeItIsLogged() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        int lostId = Objects.requireNonNull(gateway.catalog().share("public")).id();
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT);
+        putBack(List.of(1, 2, 3, other.id()), copies);
+        force(other);
+
+        cluster.stores().forEach(SimulatedServer::cutPower);
+        mend.run();
+        cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(5);
+        put(other, "payroll", "salary");
+        gateway.start();
+        passSeconds(3);
+
+        assertThat(Objects.requireNonNull(other.catalog().share("payroll")).id()).isNotEqualTo(lostId);
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+        assertThat(status(gateway).problems()).isEmpty();
     }
 
     @Test
@@ -159,6 +185,35 @@ class ForkedDirectoryTest {
         old.process().resume();
         passSeconds(5);
 
+        assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
+    }
+
+    /** The directory remembers 1,024 eras, so it can no longer tell that the gateway and its process are of a history that it has lost. */
+    @Test
+    void aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon() {
+        cluster = start(Shape.plain(1, 1, 1));
+        SimulatedServer store = cluster.server(1);
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        SimulatedClient old = put(gateway, "public", "notice");
+        old.process().pause(Micros.ofSeconds(3_600));
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(store.id(), other.id()), copies);
+        put(other, "payroll", "salary").hawser().close();
+        other.cutPower();
+        for (int election = 0; election < 1_030; election++) {
+            store.cutPower();
+            store.start();
+            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5))).isTrue();
+        }
+
+        gateway.start();
+        old.process().resume();
+        passSeconds(5);
+
+        assertThat(gateway.catalog().share("public")).isNull();
+        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
         assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
     }
 

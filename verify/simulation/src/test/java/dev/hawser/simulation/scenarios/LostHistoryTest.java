@@ -1,5 +1,7 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.Wiretap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -364,7 +366,9 @@ class LostHistoryTest {
         for (int i = 0; i < copies.size(); i++) {
             cluster.stores().get(i).swapDisk(copies.get(i));
         }
-        // Other servers would notice the old disks and stop the groups, so they are heard only after the elections.
+        // Other servers would notice the old disks and stop the groups. So they are heard only after the elections,
+        // and their questions about what they have seen committed never arrive.
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.AskKept);
         List<String> stores =
                 cluster.stores().stream().map(SimulatedServer::host).toList();
         Runnable reconnect = cluster.network().partition(stores::contains, host -> !stores.contains(host));

@@ -1,5 +1,8 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.peers.Progress;
+import dev.hawser.replication.Replica;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
@@ -25,9 +28,13 @@ final class Histories {
     private final GroupState state;
     private final Batcher batcher;
     private final VoteExchange exchange;
+ private final Replica replica;
+ private final int term;
 
-    Histories(GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange) {
-        this.exchange = exchange;
+    Histories(GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange, Replica replica, int term) {
+ this.exchange = exchange;
+ this.replica = replica;
+ this.term = term;
         this.context = context;
         this.state = state;
         this.batcher = batcher;
@@ -72,6 +79,20 @@ final class Histories {
             answer(server, judge, true);
         } else {
             ifLost(judge.asked(), () -> answer(server, judge, false));
+        }
+    }
+
+    /** Stops the group if it lacks what a server has seen committed, and has not been forced since. */
+    void onAskKept(int server, ToGroup.AskKept ask) {
+        Progress seen = ask.seen();
+        if (!context.roster().agreesWith(ask.directory())) {
+            return;
+        }
+        if (state.holds(seen.bookmark()) || term - seen.term() >= Replica.TELLING_TERMS) {
+            var reached = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
+            context.courier().send(Mailbox.ofServer(server), new ToServer.Kept(seen, new Progress(term, reached)));
+        } else {
+            ifLost(seen.bookmark(), () -> replica.stopFork(term));
         }
     }
 

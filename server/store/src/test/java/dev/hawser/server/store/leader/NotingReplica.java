@@ -27,7 +27,10 @@ final class NotingReplica implements Replica {
     public void forceRejoin(Position furthest) {}
 
     @Override
-    public Position last() {
+ public void stopFork(int term) {}
+
+ @Override
+ public Position last() {
         return Position.START;
     }
 

@@ -1,0 +1,232 @@
+package dev.hawser.simulation.scenarios;
+
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.hawser.simulation.world.SimulatedProcess;
+import dev.hawser.replication.world.Disk;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group starts from old volumes while the only server that knows better is off. The directory has lost nothing. */
+class LateWitnessTest {
+    private final Dice dice = new Dice(1);
+    private SimulatedCluster cluster = start(3);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void theGroupStopsAtItsFirstContactWithThatServerAndDestroysNothing(int replicas) {
+        cluster = start(replicas);
+        List<SimulatedDisk> old = copyDisks();
+        loseACommitTo(old);
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    /** Its logs have then synced more flushes than the witness remembers. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void itDoesSoThoughItHasOutgrownWhatWasLostAndRestarted(int replicas) {
+        cluster = start(replicas);
+        loseACommitTo(copyDisks());
+        for (int i = 0; i < 10; i++) {
+            put("early");
+            passSeconds(3);
+        }
+        restartStores();
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    @Test
+    void itDoesSoIfOnlyOneVolumeIsOldBesideAnEmptyDiskAndAnAbsentee() {
+        cluster.server(3).cutPower();
+        passSeconds(3);
+        List<SimulatedDisk> old = copyDisks();
+        loseACommitTo(List.of(old.get(0), new SimulatedDisk(dice.fork()), old.get(2), old.get(3)));
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    @Test
+    void aWitnessThatWasOffDuringAForceStopsNothing() {
+        loseACommitTo(copyDisks());
+        cluster.server(1).cutPower();
+        cluster.server(2).cutPower();
+        cluster.server(2).start();
+        passSeconds(3);
+        admin("force-rejoin");
+        passSeconds(7);
+
+        witness().start();
+        passSeconds(3);
+
+        put("later");
+    }
+
+    @Test
+    void oneOldVolumeStopsNothingThoughItsWitnessesAreHeardOnlyAfterTheElection() {
+        SimulatedDisk old = cluster.server(1).disk().copy();
+        put("kept");
+        passSeconds(2);
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        cluster.server(1).swapDisk(old);
+        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.SERVER || to.server() != 1);
+        cluster.servers().forEach(SimulatedServer::start);
+        passSeconds(5);
+
+        mend.run();
+        passSeconds(5);
+
+        assertThat(keys()).containsOnly("early", "kept");
+        assertThat(status().problems()).isEmpty();
+    }
+
+    @Test
+    void aNewDiskThatRestartsWithinItsFirstTickIsNotCalledOld() {
+        passSeconds(20);
+        witness().cutPower();
+        for (SimulatedServer store : cluster.stores().subList(0, 2)) {
+            store.swapDisk(new SimulatedDisk(dice.fork()));
+            store.start();
+            passSeconds(3);
+        }
+        // It is as if their first tick had never come.
+        cluster.stores().forEach(SimulatedServer::cutPower);
+        cluster.stores().subList(0, 2).forEach(this::removeWitnessFile);
+
+        cluster.servers().forEach(SimulatedServer::start);
+        passSeconds(5);
+
+        assertThat(status().problems()).isEmpty();
+    }
+
+    private void removeWitnessFile(SimulatedServer store) {
+        try {
+            Disk folder = store.disk().mount(new SimulatedProcess(cluster.timeline(), dice.fork(), "tool", 1));
+            folder.delete("witness");
+            folder.syncFolder();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private void assertTheWitnessStopsTheFork() {
+        witness().start();
+        passSeconds(2);
+        assertHasStopped();
+        witness().cutPower();
+        restartStores();
+        assertHasStopped();
+
+        witness().start();
+        admin("force-rejoin");
+        passSeconds(10);
+        assertThat(keys()).containsOnly("early", "forked");
+        assertThat(status().problems()).isEmpty();
+    }
+
+    private void assertHasStopped() {
+        ClusterStatus status = status();
+        assertThat(status.groups().get(1).leader()).isZero();
+        assertThat(status.problems()).anyMatch(problem -> problem.startsWith("group 1 stays stopped"));
+    }
+
+    /** Every server but the witness is put back, and the group then confirms another commit. */
+    private void loseACommitTo(List<SimulatedDisk> old) {
+        put("lost");
+        passSeconds(2);
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        for (int i = 0; i < cluster.servers().size() - 1; i++) {
+            cluster.servers().get(i).swapDisk(old.get(i));
+            cluster.servers().get(i).start();
+        }
+        passSeconds(5);
+        put("forked");
+    }
+
+    private void restartStores() {
+        cluster.stores().forEach(SimulatedServer::cutPower);
+        cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(5);
+    }
+
+    private SimulatedCluster start(int replicas) {
+        cluster = new SimulatedCluster(Shape.plain(replicas, replicas, 1), dice.fork(), new Timeline(null));
+        cluster.awaitReady();
+        cluster.addServer(false, true).start();
+        cluster.awaitReady();
+        put("early");
+        passSeconds(2);
+        return cluster;
+    }
+
+    private SimulatedServer gateway() {
+        return cluster.gateways().get(0);
+    }
+
+    private SimulatedServer witness() {
+        return cluster.gateways().get(1);
+    }
+
+    private List<SimulatedDisk> copyDisks() {
+        return cluster.servers().stream().map(server -> server.disk().copy()).toList();
+    }
+
+    private void put(String key) {
+        SimulatedClient process = connect();
+        assertThat(await(process.hawser().runAsync(tx -> slots(process).put(tx, key, "box"))))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    private Set<String> keys() {
+        SimulatedClient process = connect();
+        return slots(process).entries(process.hawser().snapshot()).keySet();
+    }
+
+    private SimulatedClient connect() {
+        return cluster.connect(cluster.newClient(0, List.of(gateway())), List.of("yard"));
+    }
+
+    private static SharedMap<String, String> slots(SimulatedClient process) {
+        return process.share("yard").map("slots", String.class);
+    }
+
+    private ClusterStatus status() {
+        return Json.read(admin("status"), ClusterStatus.class);
+    }
+
+    private String admin(String command) {
+        var result = new CompletableFuture<String>();
+        Answer<String> answer = Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem)));
+        gateway().catalog().admin(command, "{}", gateway().process().newLoop("operator", 10), answer);
+        return await(result);
+    }
+
+    private void passSeconds(int seconds) {
+        cluster.timeline().runFor(Micros.ofSeconds(seconds));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return cluster.await(future, Micros.ofSeconds(30), "the story goes on");
+    }
+}
