@@ -1,5 +1,6 @@
 package dev.hawser.replication;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.log.Position;
 import java.util.List;
 
@@ -40,10 +41,10 @@ public interface Replica {
     /**
      * An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits.
      *
-     * @param furthest the furthest {@link #last} of the running replicas, as they reported it before the order was given. A run of this
-     *     server that is admitted beyond that replaces this one.
+     * @param furthest the furthest {@link #reach} of the running replicas, as they reported it before the order was given. A run of this
+     *     server that is admitted beyond that replaces this one, and no run counts here that one of those logs has replaced.
      */
-    void forceRejoin(Position furthest);
+    void forceRejoin(Reach furthest);
 
     /**
      * Says that the leader of this term lacks commits which the group had confirmed. All replicas then count as incomplete, and keep their
@@ -51,8 +52,8 @@ public interface Replica {
      */
     void stopFork(int term);
 
-    /** Returns the end of its log. */
-    Position last();
+    /** Returns how far its log reaches. */
+    Reach reach();
 
     /** Lets it vote without waiting for the others. The caller must know that this server has never run the replica before. */
     void voteAsFounder();

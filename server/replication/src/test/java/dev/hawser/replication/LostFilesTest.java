@@ -313,8 +313,8 @@ class LostFilesTest {
             cluster.network().heal();
             cluster.runMillis(100);
             cluster.history(0).giveUpAfter(kept);
-            cutOff.replica().forceRejoin(cutOff.replica().last());
-            wiped.replica().forceRejoin(cutOff.replica().last());
+            cutOff.replica().forceRejoin(cutOff.replica().reach());
+            wiped.replica().forceRejoin(cutOff.replica().reach());
             cluster.commit(20);
 
             absent.start();

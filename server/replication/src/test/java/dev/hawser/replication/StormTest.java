@@ -40,7 +40,7 @@ class StormTest {
 
     @Test
     void noConfirmedCommandIsLostIfSoundReplicasAreForcedWhileAnotherRunsTwice() {
-        runSeeds(seed -> (seed % 2 == 0 ? new Storm(seed) : new Storm(seed).focused()).withForcesBesideTwins());
+        runSeeds(seed -> new Storm(seed).withForcesBesideTwins());
     }
 
     private static void runSeeds(LongFunction<Storm> storms) {

@@ -156,6 +156,27 @@ class TwinTest {
     }
 
     @Test
+    void aForcedReplicaThatNeverHeardOfTheStandInDoesNotElectTheReplacedRun() {
+        // Server 2 votes for the stand-in's leader, but gets no entries.
+        cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
+        replace(3);
+        cluster.node(1).restart();
+        cluster.node(2).restart();
+        cluster.commit(5);
+        cluster.network().heal();
+        split(2, 1);
+
+        cluster.force(2);
+
+        cluster.runMillis(12_000);
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
+    private static boolean isAboutAnElection(Message message) {
+        return message instanceof Message.VoteRequest || message instanceof Message.Vote;
+    }
+
+    @Test
     void aRunThatWasFrozenWithAnOrderToForceItElectsNobodyBesideItsStandIn() {
         cluster.node(3).restart();
         cluster.network().isolate(3);

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.log.Position;
@@ -10,11 +11,11 @@ import dev.hawser.replication.log.Position;
  *
  * @param id changes when the replica restarts, hears a leader, or is forced
  * @param reportedAtMicros by that replica's own clock
- * @param furthest in a report, the end of the replica's log. In an order, the furthest that any log of the group was known to reach
+ * @param furthest in a report, how far the replica's log reaches. In an order, the furthest that any log of the group was known to reach
  */
-public record Outage(int server, int group, long id, long reportedAtMicros, Position furthest) {
+public record Outage(int server, int group, long id, long reportedAtMicros, Reach furthest) {
 
-    public Outage reaching(Position further) {
+    public Outage reaching(Reach further) {
         return new Outage(server, group, id, reportedAtMicros, further);
     }
 
@@ -24,6 +25,6 @@ public record Outage(int server, int group, long id, long reportedAtMicros, Posi
     }
 
     public static Outage read(ByteReader in) {
-        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong(), Position.read(in));
+        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong(), Reach.read(in));
     }
 }

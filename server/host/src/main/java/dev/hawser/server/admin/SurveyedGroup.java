@@ -1,5 +1,7 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.replication.log.Admissions;
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
@@ -72,7 +74,7 @@ final class SurveyedGroup {
         List<Outage> reported = running().stream()
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
-        Position furthest = reported.stream().map(Outage::furthest).reduce(entry.floor(), Position::max);
+        Reach furthest = reported.stream().map(Outage::furthest).reduce(new Reach(entry.floor(), Admissions.NONE), Reach::max);
         return reported.stream().map(outage -> outage.reaching(furthest)).toList();
     }
 

@@ -80,7 +80,7 @@ final class ReplicaSupervisor {
     }
 
     ReplicaReport report(long overdueIndex) {
-        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.last());
+        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.reach());
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 

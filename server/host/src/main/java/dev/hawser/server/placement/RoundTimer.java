@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
@@ -58,7 +59,7 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
-            public void forceRejoin(Position furthest) {
+            public void forceRejoin(Reach furthest) {
                 replica.forceRejoin(furthest);
             }
 
@@ -68,8 +69,8 @@ final class RoundTimer implements StateMachine {
  }
 
  @Override
- public Position last() {
- return replica.last();
+ public Reach reach() {
+ return replica.reach();
             }
 
             @Override

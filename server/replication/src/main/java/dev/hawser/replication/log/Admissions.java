@@ -34,6 +34,13 @@ public record Admissions(Map<Integer, Position> entries) {
         return new Admissions(next);
     }
 
+    /** Returns the later admission of each server. */
+    public Admissions max(Admissions other) {
+        Map<Integer, Position> later = new HashMap<>(entries);
+        other.entries.forEach((server, entry) -> later.merge(server, entry, Position::max));
+        return new Admissions(later);
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(entries.size());
         new TreeMap<>(entries).forEach((server, entry) -> entry.write(out.writeVarint(server)));

@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
@@ -29,7 +30,10 @@ final class Context {
 
     private final Map<Integer, Claim> claims = new TreeMap<>();
 
-    private long incarnation;
+    /** What the other logs had admitted when this run was forced. Its own may lack that. */
+ private Admissions surveyed = Admissions.NONE;
+
+ private long incarnation;
     private Credential credential = Credential.REJOINING;
     private @Nullable Position directorysFloor;
     private @Nullable Fork fork;
@@ -109,7 +113,8 @@ final class Context {
 
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
     boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
-        boolean replaced = !envelope.rejoining() && admissions.isReplaced(from, countsSince(from, envelope));
+        Admissions known = isForced() ? admissions.max(surveyed) : admissions;
+ boolean replaced = !envelope.rejoining() && known.isReplaced(from, countsSince(from, envelope));
         if (replaced) {
             send(from, new Message.Replaced(envelope.incarnation()));
         }
@@ -212,9 +217,10 @@ final class Context {
      * No entry has admitted a forced run, so it counts until a log admits another run of its server beyond where all logs ended when the
      * order was given. It cannot judge that itself, as it may have been frozen.
      */
-    void force(Position furthest) {
+    void force(Reach furthest) {
         if (!isAdmitted()) {
-            credential = Credential.forcedAt(furthest);
+            credential = Credential.forcedAt(furthest.last());
+ surveyed = furthest.admissions();
         }
     }
 

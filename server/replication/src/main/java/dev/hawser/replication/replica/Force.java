@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Envelope;
@@ -39,7 +40,7 @@ final class Force {
     private boolean ordered;
     private boolean lacksData;
     private long quietSinceMicros;
-    private Position furthest = Position.START;
+    private Reach furthest = Reach.NONE;
 
     /** The end of the best log of which another replica has told since the order. */
     private Position bestSeen = Position.START;
@@ -64,7 +65,7 @@ final class Force {
     }
 
     /** Takes the order. Repeating it makes the wait neither shorter nor longer. */
-    void order(Position furthest) {
+    void order(Reach furthest) {
         this.furthest = furthest;
         if (!ordered) {
             ordered = true;
@@ -129,7 +130,7 @@ final class Force {
         lacksData |= context.log.isIncomplete();
         if (!context.acceptsLoss()) {
             passed.clear();
-            skipTerms(participant, furthest.term());
+            skipTerms(participant, furthest.last().term());
         }
         context.acceptLoss();
         Set<Integer> others = new TreeSet<>(holders);

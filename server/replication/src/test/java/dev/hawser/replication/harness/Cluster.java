@@ -1,5 +1,6 @@
 package dev.hawser.replication.harness;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
@@ -171,10 +172,9 @@ public final class Cluster {
 
     /** Surveys the running replicas, as an operator's order does, and then gives the order to these. */
     public void force(int group, List<Node> ordered) {
-        Position furthest = nodes.stream()
+        Reach furthest = nodes.stream()
                 .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
-                .map(node -> node.replica(group).last())
-                .reduce(Position.START, Position::max);
+                .map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
         ordered.forEach(node -> node.replica(group).forceRejoin(furthest));
     }
 

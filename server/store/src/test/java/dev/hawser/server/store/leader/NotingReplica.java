@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.log.Position;
@@ -24,14 +25,14 @@ final class NotingReplica implements Replica {
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {}
 
     @Override
-    public void forceRejoin(Position furthest) {}
+    public void forceRejoin(Reach furthest) {}
 
     @Override
  public void stopFork(int term) {}
 
  @Override
- public Position last() {
-        return Position.START;
+ public Reach reach() {
+ return Reach.NONE;
     }
 
     @Override
