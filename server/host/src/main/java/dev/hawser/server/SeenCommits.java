@@ -35,7 +35,8 @@ final class SeenCommits {
         }
         var announced = new Progress(leading.term(), new Bookmark(group, leading.era(), leading.index()));
         Progress seen = byGroup.get(group);
-        if (seen == null || (seen.term() == announced.term() && announced.bookmark().covers(seen.bookmark()))) {
+        if (seen == null
+                || (seen.term() == announced.term() && announced.bookmark().covers(seen.bookmark()))) {
             byGroup.put(group, announced);
         } else if (seen.term() != announced.term() || !seen.bookmark().covers(announced.bookmark())) {
             courier.send(

@@ -42,7 +42,7 @@ record ServerMailbox(
             if (!heartbeats.isSuspect(from)) {
                 paths.onLeading(leading.group(), from, leading.term(), leading.settled());
                 slowLeaders.heard(from, leading);
- witnesses.seenCommits().onLeading(from, leading);
+                witnesses.seenCommits().onLeading(from, leading);
             }
         } else if (message instanceof ToServer.OtherHistory other) {
             heartbeats.onOtherHistory(from, other);
@@ -63,8 +63,8 @@ record ServerMailbox(
         } else if (message instanceof ToServer.Remembered remembered) {
             witnesses.onRemembered(from, remembered);
         } else if (message instanceof ToServer.Kept kept) {
- witnesses.seenCommits().onKept(kept);
- } else if (message instanceof ToServer.Forward forward) {
+            witnesses.seenCommits().onKept(kept);
+        } else if (message instanceof ToServer.Forward forward) {
             paths.onForward(from, forward);
         } else if (message instanceof ToServer.AskDirectory ask) {
             heartbeats.onAskDirectory(from, ask);

@@ -1,14 +1,14 @@
 package dev.hawser.server;
 
-import java.util.List;
-import dev.hawser.server.peers.Progress;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToServer.Flushed;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,17 +42,17 @@ final class WitnessFile {
     }
 
     /** It blocks. */
- boolean exists() throws IOException {
- return disk.list().contains(NAME);
- }
+    boolean exists() throws IOException {
+        return disk.list().contains(NAME);
+    }
 
- /** It blocks. */
+    /** It blocks. */
     Memory load() throws IOException {
         Map<Integer, Flushed> heard = new TreeMap<>();
- Map<Integer, Progress> seen = new TreeMap<>();
- if (!exists()) {
- return new Memory(0, heard, seen);
- }
+        Map<Integer, Progress> seen = new TreeMap<>();
+        if (!exists()) {
+            return new Memory(0, heard, seen);
+        }
         ByteBuffer bytes;
         try (Disk.File file = disk.open(NAME)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
@@ -63,8 +63,9 @@ final class WitnessFile {
         }
         var in = new ByteReader(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
         long trustedAt = in.readVarint();
-        in.readList(Progress::read).forEach(progress -> seen.put(progress.bookmark().group(), progress));
- while (in.hasMore()) {
+        in.readList(Progress::read)
+                .forEach(progress -> seen.put(progress.bookmark().group(), progress));
+        while (in.hasMore()) {
             heard.put(in.readInt(), Flushed.readFields(in));
         }
         return new Memory(trustedAt, heard, seen);
@@ -77,7 +78,7 @@ final class WitnessFile {
         }
         var out = new ByteWriter().writeVarint(memory.trustedAt());
         out.writeList(List.copyOf(memory.seenByGroup().values()), Progress::write);
- memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
+        memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
         ByteBuffer bytes =
                 ByteBuffer.allocate(Integer.BYTES + out.size()).putInt(0).put(out.toArray());
         bytes.putInt(0, checksum(bytes));

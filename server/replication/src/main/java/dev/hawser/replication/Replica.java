@@ -1,7 +1,7 @@
 package dev.hawser.replication;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import java.util.List;
 
 /** This server's copy of one group's log. All methods are called on the replica's loop. */

@@ -177,6 +177,27 @@ class TwinTest {
     }
 
     @Test
+    void anOldOrderDoesNotCompleteAnAdmissionThatAStaleLeaderHasBegun() {
+        cluster.node(3).restart();
+        // It hears the leader, so the order waits.
+        cluster.network().drop(packet -> packet.from() == 3);
+        cluster.runMillis(300);
+        cluster.force(3);
+        cluster.network().heal();
+        long wakeMicros = cluster.scheduler().nowMicros() + FROZEN_MICROS;
+        replace(3);
+        cluster.awaitCaughtUp(3);
+        cluster.await("the twin to be about to wake", () -> cluster.scheduler().nowMicros() > wakeMicros - 100_000);
+
+        split(1, 2);
+        cluster.await("the other side to elect", () -> cluster.awaitLeader().id() != 1);
+        cluster.commit(5);
+        cluster.runMillis(12_000);
+
+        assertThat(cluster.node(1).status().leader()).isZero();
+    }
+
+    @Test
     void aRunThatWasFrozenWithAnOrderToForceItElectsNobodyBesideItsStandIn() {
         cluster.node(3).restart();
         cluster.network().isolate(3);

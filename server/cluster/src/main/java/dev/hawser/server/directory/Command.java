@@ -129,7 +129,11 @@ public sealed interface Command extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeLong(era).writeVarint(term).writeVarint(forces).writeVarint(idsToSkip);
+            out.writeByte(40)
+                    .writeLong(era)
+                    .writeVarint(term)
+                    .writeVarint(forces)
+                    .writeVarint(idsToSkip);
         }
     }
 

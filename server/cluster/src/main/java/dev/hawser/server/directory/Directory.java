@@ -62,8 +62,8 @@ public record Directory(
      * have given some out, and groups may still hold objects under those.
      */
     Directory beginningEra(long era, int term, int forces, int idsToSkip) {
- History next = history.nextIn(era, term, forces);
- return next.forces() > history.forces()
+        History next = history.nextIn(era, term, forces);
+        return next.forces() > history.forces()
                 ? new Directory(
                         cluster, secret, placement, next, provenance, layout.allStarted(), shares.skipping(idsToSkip))
                 : new Directory(cluster, secret, placement, next, provenance, layout, shares);

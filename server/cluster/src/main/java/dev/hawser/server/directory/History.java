@@ -1,9 +1,9 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.replication.Replica;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.Eras;
 
 /**
@@ -83,7 +83,8 @@ public record History(long version, Eras eras, int forces, int term) {
     /** The replicas that knew of a force may all have restarted, so it also counts if only the terms that it has skipped show it. */
     History nextIn(long era, int nextTerm, int knownForces) {
         int shownForces = nextTerm - term >= Replica.TELLING_TERMS ? forces + 1 : forces;
-        return new History(version + 1, eras.begin(era, version + 1, MAX_ERAS), Math.max(shownForces, knownForces), nextTerm);
+        return new History(
+                version + 1, eras.begin(era, version + 1, MAX_ERAS), Math.max(shownForces, knownForces), nextTerm);
     }
 
     public void write(ByteWriter out) {

@@ -1,9 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 
 /**
  * One replica's present wait for a leader, as it has reported it. An order to force the replica names this, so that a late copy cannot

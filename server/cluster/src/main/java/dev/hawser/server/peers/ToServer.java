@@ -23,7 +23,8 @@ public sealed interface ToServer extends Message {
      * @param loggedBytes the size of those batches
      * @param index the last batch that it has applied, which lies in that era
      */
-    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes, long era, long index) implements ToServer {
+    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes, long era, long index)
+            implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
@@ -271,8 +272,16 @@ public sealed interface ToServer extends Message {
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Leading(in.readInt(), in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readLong(), in.readVarint());
- case 2 ->
+            case 1 ->
+                new Leading(
+                        in.readInt(),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readLong(),
+                        in.readVarint());
+            case 2 ->
                 new Alive(
                         in.readLong(),
                         in.readVarint(),

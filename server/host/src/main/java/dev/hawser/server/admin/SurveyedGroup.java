@@ -1,9 +1,8 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Reach;
-import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.log.Position;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
 import dev.hawser.server.admin.ClusterStatus.Role;
@@ -74,7 +73,8 @@ final class SurveyedGroup {
         List<Outage> reported = running().stream()
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
-        Reach furthest = reported.stream().map(Outage::furthest).reduce(new Reach(entry.floor(), Admissions.NONE), Reach::max);
+        Reach furthest =
+                reported.stream().map(Outage::furthest).reduce(new Reach(entry.floor(), Admissions.NONE), Reach::max);
         return reported.stream().map(outage -> outage.reaching(furthest)).toList();
     }
 

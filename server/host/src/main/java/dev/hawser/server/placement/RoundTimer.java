@@ -1,11 +1,11 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import dev.hawser.server.meters.Meters;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -63,14 +63,14 @@ final class RoundTimer implements StateMachine {
                 replica.forceRejoin(furthest);
             }
 
- @Override
- public void stopFork(int term) {
- replica.stopFork(term);
- }
+            @Override
+            public void stopFork(int term) {
+                replica.stopFork(term);
+            }
 
- @Override
- public Reach reach() {
- return replica.reach();
+            @Override
+            public Reach reach() {
+                return replica.reach();
             }
 
             @Override

@@ -36,8 +36,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         ABSTENTION,
         COMPARE,
         COMPARED,
- FORKED
- }
+        FORKED
+    }
 
     public boolean rejoining() {
         return credential.kind() == Credential.Kind.REJOINING;
@@ -80,8 +80,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         } else if (message instanceof Message.Replaced replaced) {
             out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
         } else if (message instanceof Message.Forked forked) {
- out.writeEnum(Kind.FORKED).writeVarint(forked.term());
- } else if (message instanceof Message.Inquiry) {
+            out.writeEnum(Kind.FORKED).writeVarint(forked.term());
+        } else if (message instanceof Message.Inquiry) {
             out.writeEnum(Kind.INQUIRY);
         } else if (message instanceof Message.Holding holding) {
             holding.last().write(out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()));
@@ -143,7 +143,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
             case FORKED -> new Message.Forked(readTerm(in));
- case INQUIRY -> new Message.Inquiry();
+            case INQUIRY -> new Message.Inquiry();
             case HOLDING -> new Message.Holding(in.readBoolean(), Position.read(in));
             case ABSTENTION -> new Message.Abstention(in.readLong());
             case COMPARE -> new Message.Compare(Position.read(in));

@@ -1,10 +1,10 @@
 package dev.hawser.replication.replica;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Credential;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -31,13 +31,13 @@ final class Context {
     private final Map<Integer, Claim> claims = new TreeMap<>();
 
     /** What the other logs had admitted when this run was forced. Its own may lack that. */
- private Admissions surveyed = Admissions.NONE;
+    private Admissions surveyed = Admissions.NONE;
 
- private long incarnation;
+    private long incarnation;
     private Credential credential = Credential.REJOINING;
     private @Nullable Position directorysFloor;
     private @Nullable Fork fork;
- private boolean acceptsLoss;
+    private boolean acceptsLoss;
     private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
@@ -106,15 +106,20 @@ final class Context {
         log.markIncomplete(() -> {});
     }
 
-    /** Notes that the last of a server's admissions is about this run. */
-    void noteCurrent(int server, long incarnation, Admissions admissions) {
-        claims.put(server, new Claim(incarnation, admissions.lastOf(server)));
+    /**
+     * Notes that the last of a server's admissions is about the sender, if that is a forced run which counts already. One that is
+     * rejoining must wait for the entry's commit, also if an old order forces it meanwhile.
+     */
+    void noteCurrent(int server, Envelope envelope, Admissions admissions) {
+        if (envelope.credential().kind() == Credential.Kind.FORCED) {
+            claims.put(server, new Claim(envelope.incarnation(), admissions.lastOf(server)));
+        }
     }
 
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
     boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
         Admissions known = isForced() ? admissions.max(surveyed) : admissions;
- boolean replaced = !envelope.rejoining() && known.isReplaced(from, countsSince(from, envelope));
+        boolean replaced = !envelope.rejoining() && known.isReplaced(from, countsSince(from, envelope));
         if (replaced) {
             send(from, new Message.Replaced(envelope.incarnation()));
         }
@@ -162,9 +167,9 @@ final class Context {
 
     /** Lets the replica vote, now that it holds all that it may have lost. The caller repeats it until it is admitted. */
     void readmit(Position entry) {
- if (fork() != null) {
- return;
- }
+        if (fork() != null) {
+            return;
+        }
         if (!completing && !log.isIncomplete()) {
             credential = Credential.admittedBy(entry);
             acceptsLoss = false;
@@ -220,7 +225,7 @@ final class Context {
     void force(Reach furthest) {
         if (!isAdmitted()) {
             credential = Credential.forcedAt(furthest.last());
- surveyed = furthest.admissions();
+            surveyed = furthest.admissions();
         }
     }
 

@@ -48,9 +48,9 @@ final class Election {
     }
 
     private boolean mayBack(Position last) {
- if (context.fork() != null) {
- return false;
- }
+        if (context.fork() != null) {
+            return false;
+        }
         if (context.isForced() && last.isBefore(bestRival())) {
             // Forced replicas may be a majority, but must lose no more than the best one that is in reach.
             return false;

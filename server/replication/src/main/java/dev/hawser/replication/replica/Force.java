@@ -1,8 +1,8 @@
 package dev.hawser.replication.replica;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.hawser.replication.harness;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -174,7 +174,8 @@ public final class Cluster {
     public void force(int group, List<Node> ordered) {
         Reach furthest = nodes.stream()
                 .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
-                .map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
+                .map(node -> node.replica(group).reach())
+                .reduce(Reach.NONE, Reach::max);
         ordered.forEach(node -> node.replica(group).forceRejoin(furthest));
     }
 

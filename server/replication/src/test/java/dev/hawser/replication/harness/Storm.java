@@ -39,7 +39,7 @@ public final class Storm {
     private boolean loaded = true;
     private boolean hasTwins;
     private boolean hasForces;
- private boolean forcesBesideTwin;
+    private boolean forcesBesideTwin;
     private @Nullable Node twin;
 
     public Storm(long seed) {

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -25,6 +24,7 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -72,7 +72,8 @@ class ForkedDirectoryTest {
         gateway.start();
         passSeconds(3);
 
-        assertThat(Objects.requireNonNull(other.catalog().share("payroll")).id()).isNotEqualTo(lostId);
+        assertThat(Objects.requireNonNull(other.catalog().share("payroll")).id())
+                .isNotEqualTo(lostId);
         assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
         assertThat(status(gateway).problems()).isEmpty();
     }
@@ -205,7 +206,8 @@ class ForkedDirectoryTest {
         for (int election = 0; election < 1_030; election++) {
             store.cutPower();
             store.start();
-            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5))).isTrue();
+            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5)))
+                    .isTrue();
         }
 
         gateway.start();

@@ -1,14 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.hawser.simulation.world.SimulatedProcess;
-import dev.hawser.replication.world.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
@@ -19,7 +16,10 @@ import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -90,7 +90,8 @@ class LateWitnessTest {
         passSeconds(2);
         cluster.servers().forEach(SimulatedServer::cutPower);
         cluster.server(1).swapDisk(old);
-        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.SERVER || to.server() != 1);
+        Runnable mend =
+                cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.SERVER || to.server() != 1);
         cluster.servers().forEach(SimulatedServer::start);
         passSeconds(5);
 
@@ -217,7 +218,8 @@ class LateWitnessTest {
 
     private String admin(String command) {
         var result = new CompletableFuture<String>();
-        Answer<String> answer = Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem)));
+        Answer<String> answer =
+                Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem)));
         gateway().catalog().admin(command, "{}", gateway().process().newLoop("operator", 10), answer);
         return await(result);
     }

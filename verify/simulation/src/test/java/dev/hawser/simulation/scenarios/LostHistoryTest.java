@@ -1,7 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.server.peers.ToGroup;
-import dev.hawser.simulation.cluster.Wiretap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -15,11 +13,13 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;

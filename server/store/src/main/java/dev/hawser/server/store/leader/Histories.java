@@ -1,16 +1,16 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.peers.ToServer;
-import dev.hawser.server.peers.Progress;
-import dev.hawser.replication.Replica;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.leader.Batcher.Haste;
 import dev.hawser.server.store.log.Command;
@@ -28,13 +28,14 @@ final class Histories {
     private final GroupState state;
     private final Batcher batcher;
     private final VoteExchange exchange;
- private final Replica replica;
- private final int term;
+    private final Replica replica;
+    private final int term;
 
-    Histories(GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange, Replica replica, int term) {
- this.exchange = exchange;
- this.replica = replica;
- this.term = term;
+    Histories(
+            GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange, Replica replica, int term) {
+        this.exchange = exchange;
+        this.replica = replica;
+        this.term = term;
         this.context = context;
         this.state = state;
         this.batcher = batcher;

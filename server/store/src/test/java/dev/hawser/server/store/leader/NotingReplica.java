@@ -1,9 +1,9 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import java.util.List;
 
 /** Counts what is proposed, and replicates nothing. */
@@ -28,11 +28,11 @@ final class NotingReplica implements Replica {
     public void forceRejoin(Reach furthest) {}
 
     @Override
- public void stopFork(int term) {}
+    public void stopFork(int term) {}
 
- @Override
- public Reach reach() {
- return Reach.NONE;
+    @Override
+    public Reach reach() {
+        return Reach.NONE;
     }
 
     @Override
