@@ -22,7 +22,7 @@ finds its own number in every group sends such attempts. A later `resolve` fence
 - An attempt, a vote and a commit's record are byte for byte what they were.
 
 **What it does not do.** The rule is kept by clients, as is "the next attempt only after a denial". One that breaks the wire format's rules can still spoil a transaction of its own
-identity, which could have written anything anyway. The groups' defences against that stay, and the simulation's `Forgery` keeps them exercised.
+identity, which could have written anything anyway. Since [attempts have digests](bugs/a-forged-attempt-under-an-honest-id.md), it can no longer tear one. The groups' defences stay, and the simulation's `Forgery` keeps them exercised.
 
 `ReusedIdTest` has the stories. In every seed, `Rivalries` runs one id in up to three processes during the faults, and demands one whole commit at most, as each was told.
 With adoption taken out of the client, both of the first two seeds fail: in one two transactions commit under an id, and in the other a use is told that it has committed and is found nowhere.

@@ -87,3 +87,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
 | Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. |
 | The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |
+| `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. |
+| The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |

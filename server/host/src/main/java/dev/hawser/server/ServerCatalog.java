@@ -132,8 +132,8 @@ final class ServerCatalog implements Catalog {
         return bornAfter > 0 && id.birth() <= bornAfter;
     }
 
-    @Nullable
-    Secret secret() {
+    @Override
+    public @Nullable Secret secret() {
         Directory directory = control.copy().latest();
         return directory == null ? null : directory.secret();
     }

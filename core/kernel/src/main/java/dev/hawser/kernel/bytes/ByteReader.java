@@ -69,6 +69,10 @@ public final class ByteReader {
         return constants[ordinal];
     }
 
+    public int readFixed32() {
+        return readByte() << 24 | readByte() << 16 | readByte() << 8 | readByte();
+    }
+
     public long readLong() {
         return (long) ByteWriter.LONGS.get(array, advance(Long.BYTES));
     }

@@ -51,6 +51,14 @@ public final class ByteWriter {
         return writeByte(value.ordinal());
     }
 
+    /** Writes four bytes, the most significant first. */
+    public ByteWriter writeFixed32(int value) {
+        return writeByte(value >>> 24)
+                .writeByte(value >>> 16 & 0xff)
+                .writeByte(value >>> 8 & 0xff)
+                .writeByte(value & 0xff);
+    }
+
     /** Writes eight bytes, the most significant first. */
     public ByteWriter writeLong(long value) {
         reserve(Long.BYTES);

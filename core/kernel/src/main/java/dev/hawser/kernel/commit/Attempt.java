@@ -14,8 +14,10 @@ import java.util.List;
  * @param snapshot the time of the view that it read
  * @param heardThrough the sender has heard the outcome of each commit of this id's origin up to this time
  * @param parts one for each share touched, in rising order of share
+ * @param digest what a gateway has made of the whole attempt, to tell it from other work under the same id and number. It is 0 until then,
+ *     and never passes between a process and a gateway
  */
-public record Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts) {
+public record Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts, int digest) {
     /** The largest encoded attempt. */
     public static final int MAX_BYTES = 32 << 20;
 
@@ -33,9 +35,17 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
 
     private static final int HELD_BYTES_PER_ITEM = 64;
 
+    public Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts) {
+        this(id, number, rank, snapshot, heardThrough, parts, 0);
+    }
+
+    public Attempt withDigest(int given) {
+        return new Attempt(id, number, rank, snapshot, heardThrough, parts, given);
+    }
+
     /** Returns the same attempt, without the hold on the message that it was read from. */
     public Attempt detached() {
-        return new Attempt(id, number, rank, snapshot, heardThrough, new ArrayList<>(parts));
+        return new Attempt(id, number, rank, snapshot, heardThrough, new ArrayList<>(parts), digest);
     }
 
     public int itemCount() {
@@ -78,6 +88,16 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
                 in.readVarint(),
                 in.readVarint(),
                 in.readListToPassOn(Part::read));
+    }
+
+    /** Writes it as servers pass it on and log it. */
+    public void writeWithDigest(ByteWriter out) {
+        write(out);
+        out.writeFixed32(digest);
+    }
+
+    public static Attempt readWithDigest(ByteReader in) {
+        return read(in).withDigest(in.readFixed32());
     }
 
     /** Rejects what decodes, but no store should be given. */

@@ -19,6 +19,10 @@ public interface Catalog extends Roster {
     /** Returns the cluster's id, or 0 while this server has no copy of the directory. */
     long cluster();
 
+    /** Returns the cluster's secret, or null while this server has no copy of the directory. */
+    @Nullable
+    Secret secret();
+
     /** Returns 0, or if the cluster was restored from a backup, a time above every birth in that. */
     long startTime();
 

@@ -19,7 +19,6 @@ import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.ToLane;
@@ -173,7 +172,7 @@ class CommitsTest {
         assertThat(process.take(Denied.class)).isEmpty();
         assertThat(scene.first.take(ToGroup.Recheck.class)).isEmpty();
 
-        scene.second.tell(new ToLane.Rechecked(AttemptId.of(attempt), 1, 2, new Vote.Yes(Scene.START)));
+        scene.second.tell(new ToLane.Rechecked(scene.first.idOf(attempt), 1, 2, new Vote.Yes(Scene.START)));
         assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.OUT_OF_BOUNDS);
     }
 
@@ -181,7 +180,7 @@ class CommitsTest {
     void tooMuchWorkIsFoundBeforeTheReadsAreSoEvenOneGroupRechecksThem() {
         Attempt attempt = submitReading(yard);
         scene.first.vote(attempt, no(Reason.TOO_MUCH_WORK));
-        scene.first.tell(new ToLane.Rechecked(AttemptId.of(attempt), 1, 1, no(Reason.CONFLICT)));
+        scene.first.tell(new ToLane.Rechecked(scene.first.idOf(attempt), 1, 1, no(Reason.CONFLICT)));
         assertThat(process.takeOne(Denied.class).denial().reason()).isEqualTo(Reason.CONFLICT);
     }
 

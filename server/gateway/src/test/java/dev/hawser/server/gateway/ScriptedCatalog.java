@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public boolean mayLackFenceOf(TxId id, int group) {
         return false;
+    }
+
+    @Override
+    public Secret secret() {
+        return Secret.NONE;
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.commits.Digests;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
@@ -118,7 +119,13 @@ final class ScriptedLeader {
     }
 
     void vote(Attempt attempt, Vote vote) {
-        tell(new ToLane.Voted(AttemptId.of(attempt), group, vote));
+        tell(new ToLane.Voted(idOf(attempt), group, vote));
+    }
+
+    /** Returns the name by which groups know an attempt. Their part of it has its digest already. */
+    AttemptId idOf(Attempt attempt) {
+        return AttemptId.of(
+                attempt.digest() != 0 ? attempt : attempt.withDigest(new Digests(scene.catalog).of(attempt, 0)));
     }
 
     void tell(ToLane message) {

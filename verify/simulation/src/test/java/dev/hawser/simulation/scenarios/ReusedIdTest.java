@@ -151,9 +151,6 @@ class ReusedIdTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-forged-attempt-under-an-honest-id.md",
-            withExceptions = AssertionError.class)
     void aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter() {
         Forgery forgery = story.await(second.prepareForgery(List.of("share1")));
         story.await(forgery.submit(id, "forged"));
@@ -163,6 +160,41 @@ class ReusedIdTest {
 
         long expected = outcome instanceof Outcome.Committed ? 1 : 0;
         assertThat(counts()).as("the counts after %s", outcome).containsExactly(expected, expected, 0L);
+    }
+
+    @Test
+    void norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly() {
+        Forgery forgery = story.await(second.prepareForgery(List.of("share1", "share2")));
+        Runnable mend = loseBallotsExceptFrom("share1");
+        forgery.submit(id, "forged");
+        story.passMillis(50);
+
+        var use = count(first, "share0", "share1");
+        story.passMillis(200);
+        mend.run();
+
+        assertRefused(use);
+        story.passMillis(3_000);
+        assertThat(counts()).containsExactly(0L, 0L, 0L);
+    }
+
+    /** The gateway refuses the second copy, as its share is gone, and the client then asks what became of the first. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-forged-attempt-under-an-honest-id.md",
+            withExceptions = AssertionError.class)
+    void norDoesItPassForThatCommitWhenTheMinterHasToResolveIt() {
+        Forgery forgery = story.await(second.prepareForgery(List.of("share1")));
+        story.await(forgery.submit(id, "forged"));
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        var use = count(first, "share0", "share1");
+        story.passMillis(50);
+        story.await(second.hawser().deleteAsync("share0"));
+
+        story.gateway().kill();
+        story.gateway().start();
+
+        assertThat(story.await(use)).isNotInstanceOf(Outcome.Committed.class);
     }
 
     private void assertRefused(CompletableFuture<?> use) {

@@ -170,7 +170,8 @@ final class InFlight {
                     .toList();
             List<Integer> movedIn =
                     asked instanceof ToGroup.Check check ? check.movedIn() : ((ToGroup.Validate) asked).movedIn();
-            var reads = new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts);
+            var reads =
+                    new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts, whole.digest());
             return parts.isEmpty() ? null : new ToGroup.Recheck(lane, denier, reads, movedIn);
         }
 

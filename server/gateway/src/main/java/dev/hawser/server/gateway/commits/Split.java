@@ -39,8 +39,8 @@ final class Split {
     private boolean readsDoubtfulCopy;
 
     /** Takes an attempt all of whose shares the caller has open. */
-    Split(Caller caller, ToGateway.Submit submit) {
-        whole = submit.attempt();
+    Split(Caller caller, ToGateway.Submit submit, int digest) {
+        whole = submit.attempt().withDigest(digest);
         groupOfPart = new int[whole.parts().size()];
         firstGroupOfPart = new int[groupOfPart.length];
         for (int i = 0; i < groupOfPart.length; i++) {
@@ -120,7 +120,8 @@ final class Split {
             List<Part> parts = groups.size() == 1 ? whole.parts() : withMentions(group);
             // No view need have waited for a mere witness, so the snapshot may lie beyond all its times.
             long snapshot = parts.stream().allMatch(Part::isEmpty) && groups.size() > 1 ? 0 : whole.snapshot();
-            var own = new Attempt(whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts);
+            var own = new Attempt(
+                    whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts, whole.digest());
             Message message = readOnly
                     ? new ToGroup.Check(lane, own, movedInto(group))
                     : new ToGroup.Validate(lane, groups, own, group == lastVoter, movedInto(group), after);

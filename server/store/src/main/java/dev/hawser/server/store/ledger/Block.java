@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Some verdicts of one origin, encoded. Each is the difference from the previous birth, the attempt and kind in one
- * number, and then the commit's distance from its birth, or the denial's reason.
+ * number, and then the commit's distance from its birth, or the denial's reason. Last comes the attempt's digest.
  *
  * <p>Its verdicts never change, so any thread may write it out. Only the group's own may search it.
  */
@@ -107,11 +107,12 @@ final class Block {
             birth += in.readSigned();
             long header = in.readVarint();
             long detail = in.readSigned();
+            int digest = in.readFixed32();
             if (isWanted.test(birth)) {
                 Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
                 int attempt = (int) (header / KINDS.length);
-                found.accept(
-                        new Verdict(kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail));
+                found.accept(new Verdict(
+                        kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail, digest));
             }
         }
     }
@@ -124,7 +125,7 @@ final class Block {
 
     private static void forEachBirth(Slice data, LongConsumer action) {
         long birth = 0;
-        for (ByteReader in = data.reader(); in.hasMore(); in.readVarint(), in.readSigned()) {
+        for (ByteReader in = data.reader(); in.hasMore(); in.readVarint(), in.readSigned(), in.readFixed32()) {
             birth += in.readSigned();
             action.accept(birth);
         }
@@ -161,6 +162,7 @@ final class Block {
             out.writeVarint(
                     (long) verdict.attempt() * KINDS.length + verdict.kind().ordinal());
             out.writeSigned(committed ? verdict.detail() - verdict.birth() : verdict.detail());
+            out.writeFixed32(verdict.digest());
             previousBirth = verdict.birth();
             lowestBirth = Math.min(lowestBirth, verdict.birth());
             highestBirth = Math.max(highestBirth, verdict.birth());

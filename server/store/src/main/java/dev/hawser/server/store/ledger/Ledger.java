@@ -46,7 +46,9 @@ public final class Ledger {
     public @Nullable Vote voteOn(AttemptId attempt) {
         List<Verdict> verdicts = verdictsOn(attempt.id());
         for (Verdict verdict : verdicts) {
-            if (verdict.kind() == Verdict.Kind.COMMITTED && verdict.attempt() == attempt.number()) {
+            if (verdict.kind() == Verdict.Kind.COMMITTED
+                    && verdict.attempt() == attempt.number()
+                    && verdict.digest() == attempt.digest()) {
                 return new Vote.Committed(verdict.detail());
             }
         }
@@ -59,7 +61,9 @@ public final class Ledger {
         boolean outdated = false;
         for (Verdict verdict : verdicts) {
             if (verdict.kind() == Verdict.Kind.DENIED && verdict.attempt() == attempt.number()) {
-                return new Vote.No(Denial.of(REASONS[(int) verdict.detail()]));
+                // The reason for denying other work under this name says nothing of this.
+                boolean isSame = verdict.digest() == attempt.digest();
+                return new Vote.No(Denial.of(isSame ? REASONS[(int) verdict.detail()] : Denial.Reason.ID_UNUSABLE));
             } else if (verdict.kind() == Verdict.Kind.DENIED) {
                 // A sender makes an attempt only when the one before has lost, so its latest denial stands for all.
                 outdated |= verdict.isAdopters() == attempt.isAdopters() && verdict.attempt() > attempt.number();
@@ -101,12 +105,22 @@ public final class Ledger {
     }
 
     public void recordCommit(Attempt attempt, long time) {
-        add(attempt.id(), new Verdict(Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time))
+        add(
+                        attempt.id(),
+                        new Verdict(
+                                Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time, attempt.digest()))
                 .acknowledge(attempt.heardThrough());
     }
 
     public void recordDenial(AttemptId attempt, Denial.Reason reason) {
-        add(attempt.id(), new Verdict(Verdict.Kind.DENIED, attempt.id().birth(), attempt.number(), reason.ordinal()));
+        add(
+                attempt.id(),
+                new Verdict(
+                        Verdict.Kind.DENIED,
+                        attempt.id().birth(),
+                        attempt.number(),
+                        reason.ordinal(),
+                        attempt.digest()));
     }
 
     public void recordFence(TxId id) {

@@ -7,8 +7,13 @@ import dev.hawser.kernel.commit.Attempt;
  *
  * @param attempt the attempt's number, or 0 for a fence
  * @param detail the time of a commit, the reason for a denial, or the number of the adopter whom a fence lets through
+ * @param digest that of the attempt, or 0 for a fence
  */
-record Verdict(Kind kind, long birth, int attempt, long detail) {
+record Verdict(Kind kind, long birth, int attempt, long detail, int digest) {
+    Verdict(Kind kind, long birth, int attempt, long detail) {
+        this(kind, birth, attempt, detail, 0);
+    }
+
     enum Kind {
         COMMITTED,
         DENIED,

@@ -33,7 +33,7 @@ public sealed interface Command {
 
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(othersProposal == 0 ? 1 : 8).writeInts(groups));
+            attempt.writeWithDigest(out.writeByte(othersProposal == 0 ? 1 : 8).writeInts(groups));
             out.writeBoolean(mayWait);
             if (othersProposal != 0) {
                 out.writeVarint(othersProposal);
@@ -223,7 +223,7 @@ public sealed interface Command {
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean());
+            case 1 -> new Validate(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readBoolean());
             case 2 -> new Deny(AttemptId.read(in), Denial.read(in));
             case 3 -> new Commit(AttemptId.read(in), in.readVarint());
             case 4 -> new Abort(AttemptId.read(in));
@@ -231,7 +231,11 @@ public sealed interface Command {
             case 6 -> new Fence(TxId.read(in));
             case 7 -> new Forget(in.readVarint(), in.readVarint(), in.readVarint());
             case 8 ->
-                new Validate(in.readList(ByteReader::readInt), Attempt.read(in), in.readBoolean(), in.readVarint());
+                new Validate(
+                        in.readList(ByteReader::readInt),
+                        Attempt.readWithDigest(in),
+                        in.readBoolean(),
+                        in.readVarint());
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             case 10 -> new Adopt(TxId.read(in), in.readLong());
             case 11 -> new ForbidGrowth();

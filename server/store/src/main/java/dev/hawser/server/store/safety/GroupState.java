@@ -1,6 +1,7 @@
 package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
@@ -164,9 +165,10 @@ public final class GroupState {
 
     /** Returns what the group has said of the attempt, or null if it has said nothing. */
     public @Nullable Vote voteOn(AttemptId attempt) {
-        Prepared prepared = undecided.get(attempt);
+        Prepared prepared = undecided.namesakeOf(attempt);
         if (prepared != null) {
-            return prepared.vote();
+            // That no needs no record. However the prepared attempt ends, the ledger then says the same.
+            return prepared.id().equals(attempt) ? prepared.vote() : new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
         }
         return ledger.voteOn(attempt);
     }

@@ -121,13 +121,13 @@ public final class Prepared {
         long earliestNow = earliestTime;
         boolean parkedNow = parked;
         return out -> {
-            attempt.write(out.writeInts(groups));
+            attempt.writeWithDigest(out.writeInts(groups));
             out.writeVarint(proposal).writeVarint(earliestNow).writeBoolean(parkedNow);
         };
     }
 
     static Prepared read(ByteReader in) {
-        var prepared = new Prepared(in.readList(ByteReader::readInt), Attempt.read(in), in.readVarint());
+        var prepared = new Prepared(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint());
         prepared.earliestTime = in.readVarint();
         prepared.parked = in.readBoolean();
         return prepared;

@@ -17,11 +17,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that a group has prepared and not yet decided, and their marks. */
 public final class Undecided {
+    /** By id and number alone, as at most one attempt of that name is ever prepared in a group. */
     private final Map<AttemptId, Prepared> attempts = new LinkedHashMap<>();
+
     private final ClaimTable<Prepared> marks = new ClaimTable<>(Comparator.comparing(Prepared::id));
 
     public @Nullable Prepared get(AttemptId id) {
-        return attempts.get(id);
+        Prepared prepared = namesakeOf(id);
+        return prepared != null && prepared.id().equals(id) ? prepared : null;
+    }
+
+    /** Returns the attempt that is prepared under this id and number, whatever its digest. */
+    @Nullable
+    Prepared namesakeOf(AttemptId id) {
+        return attempts.isEmpty() ? null : attempts.get(nameOf(id));
+    }
+
+    private static AttemptId nameOf(AttemptId id) {
+        return new AttemptId(id.id(), id.number());
     }
 
     public Collection<Prepared> all() {
@@ -33,14 +46,15 @@ public final class Undecided {
     }
 
     void add(Prepared prepared) {
-        invariant(attempts.put(prepared.id(), prepared) == null, "%s is prepared twice", prepared.id());
+        invariant(attempts.put(nameOf(prepared.id()), prepared) == null, "%s is prepared twice", prepared.id());
         marks.add(prepared.claims(), prepared);
     }
 
     @Nullable
     Prepared remove(AttemptId id) {
-        Prepared prepared = attempts.remove(id);
+        Prepared prepared = get(id);
         if (prepared != null) {
+            attempts.remove(nameOf(id));
             marks.remove(prepared.claims(), prepared);
         }
         return prepared;

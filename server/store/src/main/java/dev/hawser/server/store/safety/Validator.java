@@ -86,7 +86,13 @@ public final class Validator {
             parts.add(new Part(part.share(), reads, part.guards(), List.of()));
         }
         return validate(new Attempt(
-                attempt.id(), attempt.number(), attempt.rank(), attempt.snapshot(), attempt.heardThrough(), parts));
+                attempt.id(),
+                attempt.number(),
+                attempt.rank(),
+                attempt.snapshot(),
+                attempt.heardThrough(),
+                parts,
+                attempt.digest()));
     }
 
     /** Finds a read that has been, or may have been, overwritten since the snapshot. That can never be undone. */

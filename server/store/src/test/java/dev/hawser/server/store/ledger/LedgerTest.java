@@ -60,7 +60,7 @@ class LedgerTest {
         var bytes = new AtomicLong();
         ledger.chunks(1 << 20).forEachRemaining(chunk -> bytes.addAndGet(chunk.length));
 
-        assertThat(bytes.get() / 100_000.0).isLessThan(6.5);
+        assertThat(bytes.get() / 100_000.0).isLessThan(6.5 + Integer.BYTES);
     }
 
     @Test
