@@ -229,17 +229,18 @@ public interface Hawser extends AutoCloseable {
     /**
      * Runs a read-only block now, and again whenever something that it last read has changed, and gives each result to
      * the listener. Both run on the executor, one at a time. Changes that come close together may cause one run.
-     * What the block throws is logged, and the listener is not called. A listener that shows its last result needs a block that catches
-     * {@link InDoubtException} and {@link ShareUnavailableException}.
+     * What the block throws is logged, and a listener that has a result is then given null. Stop showing that result, as it does not fit
+     * those of other queries. To tell an outage from a result of null, catch {@link InDoubtException} and
+     * {@link ShareUnavailableException} in the block.
      */
     default <T extends @Nullable Object> Subscription liveQuery(
-            Executor executor, Function<Snapshot, T> query, Consumer<? super T> listener) {
+            Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
         return watch(executor, new LiveQuery<T>(query, listener));
     }
 
     /** Does what {@link #liveQuery(Executor, Function, Consumer)} does, on a thread where the listener may block. */
     default <T extends @Nullable Object> Subscription liveQuery(
-            Function<Snapshot, T> query, Consumer<? super T> listener) {
+            Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
         return liveQuery(DefaultExecutors.WATCHERS, query, listener);
     }
 

@@ -20,7 +20,9 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -200,16 +202,32 @@ class WatchersTest extends ClientStory {
     }
 
     @Test
-    void aLiveQueryThatDoesNotCatchADoubtGivesNoResultUntilThatEnds() {
+    void aLiveQueryThatDoesNotCatchADoubtWithdrawsItsResultUntilThatEnds() {
         List<String> shown = new ArrayList<>();
         client.liveQuery(loop, snapshot -> read(snapshot, "yard", "slot"), shown::add);
         loop.settle();
 
         gateway.send(entry(YARD, 101, foreign(1), doubt(foreign(1), "slot")), end(101));
-        assertThat(shown).containsExactly("full");
+        assertThat(shown).containsExactly("full", null);
         gateway.send(entry(YARD, 102, foreign(1), put("slot", "empty"), settle(foreign(1))), end(102));
 
-        assertThat(shown).containsExactly("full", "empty");
+        assertThat(shown).containsExactly("full", null, "empty");
+    }
+
+    @Test
+    void twoLiveQueriesDoNotShowABoxTwiceWhileOneOfItsSlotsIsInDoubt() {
+        Map<String, String> screen = new HashMap<>();
+        client.liveQuery(loop, snapshot -> read(snapshot, "yard", "slot"), found -> screen.put("yard", found));
+        client.liveQuery(loop, snapshot -> read(snapshot, "berth", "slot"), found -> screen.put("berth", found));
+        loop.settle();
+
+        gateway.send(
+                entry(YARD, 101, foreign(1), doubt(foreign(1), "slot")),
+                entry(BERTH, 102, foreign(2), put("slot", "full")),
+                end(102));
+
+        assertThat(screen.get("berth")).isEqualTo("full");
+        assertThat(screen.values()).containsOnlyOnce("full");
     }
 
     private static String readOrDoubt(Snapshot snapshot, String key) {

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LiveQuery<T extends @Nullable Object> implements Watcher {
     private final Function<Snapshot, T> query;
-    private final Consumer<? super T> listener;
+    private final Consumer<? super @Nullable T> listener;
 
     /** Calls come one at a time, and each sees what the last one did. */
     private @Nullable Recording lastRun;
 
-    public LiveQuery(Function<Snapshot, T> query, Consumer<? super T> listener) {
+    private boolean listenerHasResult;
+
+    public LiveQuery(Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
         this.query = query;
         this.listener = listener;
     }
@@ -40,16 +42,27 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         if (lastRun == null || lastRun.differsFrom(raw)) {
             // Kept even if the block throws, so that it runs again when the cause has changed, and not before.
             lastRun = new Recording(raw);
-            T result;
-            try {
-                result = query.apply(lastRun);
-            } finally {
-                lastRun.stop();
-            }
-            listener.accept(result);
+            run(lastRun);
         } else {
             lastRun = lastRun.movedTo(raw);
         }
+    }
+
+    /** A run that throws withdraws the last result. That would be shown beside newer ones, and something that has moved could be in both. */
+    private void run(Recording recording) {
+        boolean hadResult = listenerHasResult;
+        listenerHasResult = false;
+        T result;
+        try {
+            result = query.apply(recording);
+            listenerHasResult = true;
+        } finally {
+            recording.stop();
+            if (hadResult && !listenerHasResult) {
+                listener.accept(null);
+            }
+        }
+        listener.accept(result);
     }
 
     /** A snapshot that notes what is read from it during the block. If it is kept for longer, it is an ordinary one. */
