@@ -31,6 +31,18 @@ describe('on a real cluster', () => {
     expect(await value).toBe('box');
   });
 
+  test('a body that a stale copy has made too large runs again', async () => {
+    const { late, proxy, slots } = await missAPut('large');
+    const fillIfEmpty = (slot: string) => (tx: Transaction) =>
+      slots.put(tx, 'b', 'x'.repeat(slots.has(tx, slot) ? 1 : 2_000_000));
+
+    const outcome = late.tryTransact(fillIfEmpty('a'));
+    proxy.heal();
+
+    expect(await outcome).toMatchObject({ status: 'committed' });
+    expect(await late.tryTransact(fillIfEmpty('c'))).toMatchObject({ status: 'refused', reason: 'tooLarge' });
+  });
+
   test('a second open waits for what was confirmed before it', async () => {
     const { late, proxy, slots } = await missAPut('second');
 

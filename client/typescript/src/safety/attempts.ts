@@ -69,7 +69,11 @@ export class Attempts {
   /** Ends the transaction, and checks what its caller is told. */
   onReported(status: 'committed' | 'aborted' | 'refused' | 'unknown'): void {
     // A run that touches nothing commits without an attempt.
-    const isCommitRight = this.#state === 'noneOpen' || (status === 'committed') === (this.#state === 'committed');
+    // One that is too large is refused once its reads have committed.
+    const isCommitRight =
+      this.#state === 'noneOpen' ||
+      (status === 'refused' && !this.#writes) ||
+      (status === 'committed') === (this.#state === 'committed');
     this.#check(isCommitRight && (status === 'unknown') === this.isOutcomeUnknown, `'${status}' is reported`);
     this.#state = 'reported';
   }

@@ -49,6 +49,34 @@ class StaleJudgementTest extends ClientStory {
     }
 
     @Test
+    void aBodyThatAStaleReadHasMadeTooLargeRunsAgain() {
+        var call = writeTooMuchWhileSlotIsFull();
+        assertThat(call).isNotDone();
+        Attempt reads = submitted();
+        deny(reads, Denial.Reason.CONFLICT, 7);
+        int request = gateway.take(ToGateway.AskTurn.class).request();
+        gateway.send(
+                entry(YARD, 101, foreign(1), put("slot", "empty")),
+                end(101),
+                new ToProcess.TurnGranted(reads.id(), request, 7, 1_000_000));
+
+        commit(submitted(), 102);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aBodyIsTooLargeOnceTheReadsBehindThatHaveCommitted() {
+        var call = writeTooMuchWhileSlotIsFull();
+        Attempt reads = submitted();
+        assertThat(reads.writesNothing()).isTrue();
+
+        gateway.send(new ToProcess.Committed(reads.id(), 1, 100));
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("TOO_LARGE", "several objects");
+    }
+
+    @Test
     void aShortWaitIsRefusedUnlessItsReadsAreKnownToBeCurrent() {
         var unchecked = awaitSlot(200);
         loop.passMillis(300);
@@ -130,6 +158,11 @@ class StaleJudgementTest extends ClientStory {
                 throw new IllegalStateException("taken");
             }
         });
+    }
+
+    private CompletableFuture<? extends Outcome<?>> writeTooMuchWhileSlotIsFull() {
+        return client.runAsync(
+                tx -> write(tx, "yard", "log", "x".repeat(read(tx, "yard", "slot").equals("full") ? 2_000_000 : 1)));
     }
 
     private CompletableFuture<Outcome<String>> awaitSlot(long millis) {

@@ -111,8 +111,8 @@ public final class Attempts {
             // A run that touches nothing commits without an attempt.
             case NONE_OPEN -> !(outcome instanceof Outcome.Unknown);
             case OPEN -> !saysCommitted && (outcome instanceof Outcome.Unknown) == isOutcomeUnknown();
-            // A body that threw is believed once its reads have committed.
-            case COMMITTED -> saysCommitted || (outcome == null && !writes);
+            // A body that threw, or that broke a limit, is believed once its reads have committed.
+            case COMMITTED -> saysCommitted || (!writes && (outcome == null || outcome instanceof Outcome.Refused));
             case REPORTED -> false;
         };
         invariant(isTrue, "a caller is told what an attempt that is %s does not show", state);

@@ -90,6 +90,13 @@ final class Diagnosis {
                 : Ending.of(new Outcome.Refused<>(call.publicId, reason, advice));
     }
 
+    /** Takes what a body threw, or why its run could not be sent. */
+    Ending failed(Throwable thrown) {
+        return thrown instanceof Submission.Unsendable unsendable
+                ? refused(unsendable.reason, unsendable.advice)
+                : Ending.threw(thrown);
+    }
+
     Ending refused(Problem problem) {
         return refused(Problems.toRefusal(problem), problem.text());
     }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How one run of a body ended. */
 sealed interface Run {
-    /** It returned, and what it did can be sent. Or it threw, which is believed only if its reads commit. */
+    /** It returned, and what it did can be sent. Or it threw or broke a limit, which is believed only if its reads commit. */
     record Ready(
             Draft draft,
             Submission submission,
