@@ -34,3 +34,7 @@ The hostile clients now confirm their orders, or those would no longer reach the
 - A deletion that had timed out struck the share that the same connection had been given by `create` since. `Keep` has since replaced the first remedy (`aDeletionThatTimedOutSparesTheShareThatItsCallerHasCreatedSince`, `orders.test.ts`).
 - A second gateway could deny an order that the first carried out. Both clients now report a confirmed order as unavailable, and never as denied (the client's `OrdersTest`, `orders.test.ts`).
 - Deletions of a name that no share had made each other lapse, and 38 of 100 distant processes timed out. They no longer do (`CrowdedOrdersTest`). The other stories there held: 200 processes that create or delete one share, hundreds of creations at once, and a round trip of a second.
+
+A third person attacked `Keep` and the note. They found no late deletion that strikes a created share, by reading, and 100 creators got through beside a deletion that waited for a move (`CrowdedOrdersTest`). `Keep` shares its read of the directory with all other requests of the server, as `locate` does.
+`Keep` cannot keep a deletion out, but an older road could: anybody with the write right could order the deletion of an existing share as absent, again and again, and each order made the admin's ticket lapse. Such an order now has a subject of its own, to which only creations give way (`CrowdedOrdersTest.ordersThatSayAShareIsAbsentDoNotKeepItsDeletionOut`, which failed before).
+Every sample begins with `create`, so such a program cannot start while the directory has no leader. Its error names the directory, and `open` works (`LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown`).

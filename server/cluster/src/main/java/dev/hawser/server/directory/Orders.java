@@ -64,6 +64,14 @@ public record Orders(long forgottenThrough, long deletionsForgottenThrough, List
         return SHARE + name;
     }
 
+    /**
+     * Returns the subject of an order to delete a share that was not found. Only creations give way to it, since it takes fewer rights than
+     * a deletion, and could else keep one out for ever. No share's name has a star.
+     */
+    public static String aboutAbsentShare(String name) {
+        return SHARE + name + "*";
+    }
+
     /** Returns the subject of what a server says of itself. */
     public static String aboutServer(int id) {
         return "server " + id;
@@ -115,7 +123,10 @@ public record Orders(long forgottenThrough, long deletionsForgottenThrough, List
             rivals.add(OPERATOR);
         }
         if (order.command() instanceof Command.CreateShares creation) {
-            creation.names().forEach(name -> rivals.add(aboutShare(name)));
+            for (String name : creation.names()) {
+                rivals.add(aboutShare(name));
+                rivals.add(aboutAbsentShare(name));
+            }
         }
         return rivals;
     }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -70,6 +74,37 @@ class CrowdedOrdersTest {
         }
 
         assertThat(deletion).isCompletedWithValue(true);
+    }
+
+    /** A gateway passes such an order on for anybody who may write the share. */
+    @Test
+    void ordersThatSayAShareIsAbsentDoNotKeepItsDeletionOut() {
+        SimulatedClient writer = story.connect("share0");
+        SimulatedClient deleter = story.connect("share0");
+        story.cluster.links().lengthen(deleter.name(), Micros.ofMillis(75));
+        Answer<Integer> ignored = Answer.of(none -> {}, problem -> {});
+
+        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1");
+        while (!deletion.isDone()) {
+            Confirmation.atOnce(confirmation ->
+                    story.gateway().catalog().deleteAbsent("share1", confirmation, writer.loop(), ignored));
+            story.passMillis(50);
+        }
+
+        assertThat(deletion).isCompletedWithValue(true);
+    }
+
+    @Test
+    void manyProcessesCreateAShareWhoseDeletionWaitsForAMove() {
+        List<SimulatedClient> clients = connect(100);
+        var operator = new Operator(story);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Piece);
+        story.await(operator.send("move", Order.forMove("share1", 3 - story.stage.groupOf("share1"))));
+        CompletableFuture<Boolean> deletion = operator.client().hawser().deleteAsync("share1");
+        story.passMillis(500);
+        assertThat(deletion).isNotDone();
+
+        allSucceed(100, i -> clients.get(i).hawser().createAsync(List.of("share1")));
     }
 
     @Test

@@ -114,7 +114,7 @@ public final class Deletions {
 
     /** Deletes nothing, as no share has the name, but makes earlier orders to create one lapse. */
     public void deleteAbsent(String name, Confirmation confirmation, Answer<Directory> answer) {
-        client.order(Orders.aboutShare(name), new Command.Fence(0), confirmation, answer);
+        client.order(Orders.aboutAbsentShare(name), new Command.Fence(0), confirmation, answer);
     }
 
     /** Takes a group's word that it has dropped the share. */
