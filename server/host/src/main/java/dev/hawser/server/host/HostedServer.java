@@ -2,6 +2,7 @@ package dev.hawser.server.host;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
+import dev.hawser.replication.checkpoint.CheckpointFolder;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
@@ -37,6 +38,9 @@ public final class HostedServer {
     private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
     private static final int STOP_TIMEOUT_SECONDS = 25;
     private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
+
+    /** Objects count one and a half times their size, and may take half of the heap. */
+    private static final int HEAP_PER_CHECKPOINT_BYTE = 3;
 
     /** What to close, the last opened first. */
     private final Deque<AutoCloseable> opened;
@@ -79,6 +83,7 @@ public final class HostedServer {
                 ? Authenticator.ALLOW_ALL
                 : keep(opened, new JwtAuthenticator(security, config.data(), secret));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
+        warnIfHeapIsTooSmall(CheckpointFolder.bytesOn(disk));
         LiveMeters meters = config.monitor() == null ? null : new LiveMeters();
         RealWorld world =
                 keep(opened, new RealWorld(config, disk, meters == null ? Meters.NONE : meters, tls, onFailure));
@@ -103,6 +108,23 @@ public final class HostedServer {
             keep(opened, new Monitor(config.monitor(), metrics::scrape, world::isResponsive, server::isReady));
         }
         return server;
+    }
+
+    /**
+     * A JVM that runs out of memory exits at once, so this is said before the data is read. The server still tries, as a heap that is only
+     * full must start for data to be deleted.
+     */
+    private static void warnIfHeapIsTooSmall(long checkpointBytes) {
+        long leastBytes = checkpointBytes * HEAP_PER_CHECKPOINT_BYTE;
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (leastBytes > heapBytes) {
+            LOG.error(
+                    "Memory is short: this server has at least {} MB of data on its disk, and a heap of {} MB. If it runs out of memory"
+                            + " now, its files are unharmed; restart it with a 'memory' of over {}m",
+                    checkpointBytes >> 20,
+                    heapBytes >> 20,
+                    (2 * leastBytes) >> 20);
+        }
     }
 
     private static void warnOfExpiry(Instant expiry, NettyLoop loop) {

@@ -56,6 +56,19 @@ public final class CheckpointFolder {
         return newest;
     }
 
+    /** Returns the size of all checkpoints on the disk. */
+    public static long bytesOn(Disk disk) throws IOException {
+        long bytes = 0;
+        for (String name : disk.list()) {
+            if (NAME.matcher(name).matches()) {
+                try (Disk.File file = disk.open(name)) {
+                    bytes += file.size();
+                }
+            }
+        }
+        return bytes;
+    }
+
     public static String name(int group, long index) {
         return String.format(Locale.ROOT, "group-%d-%019d.checkpoint", group, index);
     }

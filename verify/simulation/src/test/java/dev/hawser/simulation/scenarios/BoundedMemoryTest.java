@@ -394,6 +394,24 @@ class BoundedMemoryTest {
     }
 
     @Test
+    void aStoreThatIsTooSmallForItsReplicasCanBeRemoved() {
+        ReplicationSettings shipped = ReplicationSettings.defaults().withSizes(8 << 10, 512);
+        var story = new Scenario(with(Shape.plain(3, 3, 8), StoreSettings.DEFAULT, shipped));
+        SimulatedServer store = story.cluster.stores().get(2);
+        store.setHeapBytes(HEAP_BYTES);
+        store.kill();
+        store.start();
+        story.cluster.addServer(true, false).start();
+        story.passMillis(3_000);
+        var operator = new Operator(story);
+
+        operator.order("remove", Order.forServer(store.id()));
+
+        operator.awaitStatus(status -> status.problems().isEmpty() && status.settled());
+        assertThat(operator.status().servers()).noneMatch(server -> server.id() == store.id());
+    }
+
+    @Test
     void theSharesThatAGatewayIsAskedToOpenFit() {
         var story = new Scenario(small());
         SimulatedClient office = story.connect();
