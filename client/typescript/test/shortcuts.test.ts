@@ -491,8 +491,8 @@ describe('two sessions and two histories', () => {
     await gateway.say(wire.bookmark(7n, 90), berthThrough(110));
     await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102));
 
-    await gateway.say(wire.bookmark(9n, 200), add(YARD, 120), end(120));
     gateway.takeAll('bookmarks');
+    await gateway.say(wire.bookmark(9n, 200), add(YARD, 120), end(120));
     await pass(1_000);
 
     expect(time()).toBe(102);
