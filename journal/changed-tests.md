@@ -53,8 +53,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `transactions.test.ts` | A long label is refused instead of cut. The limit on items is tried with two counts. | The old case of items is kept, and the refusal is tested. |
 | `shortcuts.test.ts`, a new token | It dials `wss:`. | A token is no longer sent in the clear. The same demand. |
 | `DeletingTest`, `ApplierTest`, `LateOrdersTest`, `ForgeryTest` | They follow new commands, a new reason, a new layout and a new file. | The same demands. |
-| `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call. The demand is unchanged. |
-| `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. |
+| `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call, so the old test asked for a guess. The story and the demand are unchanged, and it also demands the advice and the answer false. It says nothing of bare repeats, which still delete. |
+| `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. Otherwise no ticket would be drawn, and the stories would be empty. |
 | `ViewsTest`, `SecondOpenTest`, `orders.test.ts`, `deleted-share.test.ts`, `DeletedShareTest` | The scripted gateway answers the `Keep` of a `create`, and a location has an id. | The same demands. The TypeScript test of calling off one's own deletion now demands a `Keep` of every creation. |
 | `SlowHandoffsTest`, a script that connects anew | It was an expected failure with one script and about six tries. Now 15 scripts must have 15 commits in the same four rounds, every one must be served, and a try must succeed about as often as the others' do. It runs in one group and in two, with a deadline of 1.2 s instead of 0.7 s. The class has a second group. | The old test passed with the fix, but six lots can all lose, so any change to a message could have failed it. At 0.7 s some commits end as unknown, and cannot be counted. |
 
@@ -67,6 +67,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `DeletedShareTest` and `deleted-share.test.ts` | A commit whose verdict was lost must be reported, and may no longer end unknown at once. |
 | The audit's `Aftermath`, `Service` and `DoctoredRecordTest` | Two excuses for failed calls are gone. The pilots also probe old handles. |
 | The simulation's `Port` | A share that `create` has returned after every deletion had ended must stay until the next begins. |
+| `WatchersTest`, a live query that does not catch a doubt | It demanded that the listener hear nothing, which was the bug. It now demands that the result be withdrawn. |
 | The simulation's `Model` | An abort for a guard must rest on fresh reads. |
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
 | `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. |
@@ -81,8 +82,9 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
-| `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | Not yet read by a second person. |
-| `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | Not yet read by a second person. |
+| `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | As strict. It injects no fault, so it used the proxies for nothing. Its workload, its limits and its demand of no election in any group are unchanged. It was run, and passes. |
+| `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | As strict. The old setup raced the leader's stepping down, and a refusal was then right. The loss begins before the part is delivered, and no demand or limit has changed. In a run, the gateway was the same server as under the old rule. |
+| `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | Not yet read by a second person. It passed 1,001 runs, and fails without its fix. |
 | `BoundedMemoryTest`, steady overwrites | It pauses 50 ms between bursts. Without that, history overshot to 99% of its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). All its checks stay, and it now also demands that history stops below two thirds of the heap. |
 | The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
 | Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. |

@@ -12,3 +12,6 @@ A session could already get four by connecting anew.
 **Cost.** After a second unknown outcome within 10 s, the process's commits for the rest of those 10 s are kept as long as unacknowledged ones are. A longer gap would have made that a way to fill the heaps.
 
 **Test.** `LateRefusalsTest.theUnknownOutcomesOfASlowSpellDoNotUseUpTheirIdentitysOrigins`, which was the expected failure. `OutcomesTest`, `ids.test.ts` and `LimitsTest` hold the rules. On a real server, the first reproduction had no refusal, and all 200 processes committed within 5 s of the spell's end.
+
+**Review.** A second person read both clients and the gateway, and found no acknowledgement that passes an unknown outcome. A session's free origin gives less than connecting anew does.
+A process that has an unknown outcome every few seconds acknowledges next to nothing, so nearly all its outcomes are kept for a day. They count as history, so that ends in refusals and not in a crash. This is from reading.

@@ -13,8 +13,10 @@ On the same connection, both clients remember which share a `delete` without an 
 **Cost.** A caller who did mean the new share must call once more. `ShareLocation` has one more component, and `Hawser` two more methods. No format has changed.
 
 **Test.** `LateOrdersTest.aRepeatedDeletionLeavesANewShareOfThatNameAlone`, which failed before the fix, and its twin in `orders.test.ts`.
-`aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` was an expected failure with a bare repeat, which no system could pass. It now repeats the call as the failure's message says, and makes the same demand. `aRepeatOnAnotherConnectionDeletesTheShareThatWasMeant`, `CommandsTest` and `orders.test.ts` hold the rest.
+`aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` was an expected failure with a bare repeat. To pass that, the cluster would have to refuse on a guess a call that may well mean the new share. It now repeats the call as the failure's message says, and makes the same demand. `aRepeatOnAnotherConnectionDeletesTheShareThatWasMeant`, `CommandsTest` and `orders.test.ts` hold the rest.
 The simulation's planners now accept this exception, once for each of their deletions of that name that had no answer.
 
 **Review.** A second person found that a Java call that was interrupted or cancelled was not remembered, so its repeat deleted the new share (`LateOrdersTest.aDeletionWhoseCallerStoppedWaitingIsRepeatedWithoutHarmToANewShare`, which failed, and is mended).
 The TypeScript twin was seen to fail without the fix. The planners had to accept the exception, but took its word for nothing. They now hold it to its claim that the old share is gone, as they do a deletion that has returned.
+
+A third person read the documents, the messages and the replaced test. All teach only the repeat with the id, and the test makes the old demand of that repeat. The bug was the advice and the lack of a safe call. A bare `delete(name)` from another connection is a second deletion, and is meant to delete.

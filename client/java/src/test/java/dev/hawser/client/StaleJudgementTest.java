@@ -161,8 +161,8 @@ class StaleJudgementTest extends ClientStory {
     }
 
     private CompletableFuture<? extends Outcome<?>> writeTooMuchWhileSlotIsFull() {
-        return client.runAsync(
-                tx -> write(tx, "yard", "log", "x".repeat(read(tx, "yard", "slot").equals("full") ? 2_000_000 : 1)));
+        return client.runAsync(tx ->
+                write(tx, "yard", "log", "x".repeat(read(tx, "yard", "slot").equals("full") ? 2_000_000 : 1)));
     }
 
     private CompletableFuture<Outcome<String>> awaitSlot(long millis) {

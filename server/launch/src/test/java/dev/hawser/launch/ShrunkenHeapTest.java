@@ -34,7 +34,8 @@ class ShrunkenHeapTest {
             server.kill();
             Path log = folder.resolve("small.log");
 
-            Process small = ChildJvm.of(ServerMain.class, cluster.folder().configFile(1).toString())
+            Process small = ChildJvm.of(
+                            ServerMain.class, cluster.folder().configFile(1).toString())
                     .jvmOptions("-Xmx" + SMALL_HEAP_MB + "m", "-XX:+UseSerialGC", "-Dhawser.warmUp=false")
                     .logTo(log)
                     .start();
@@ -50,7 +51,9 @@ class ShrunkenHeapTest {
     }
 
     private static Hawser connect(LocalCluster cluster) {
-        return Hawser.builder(cluster.addresses()).deadline(Duration.ofMinutes(1)).connect();
+        return Hawser.builder(cluster.addresses())
+                .deadline(Duration.ofMinutes(1))
+                .connect();
     }
 
     private static boolean hasLargeCheckpoint(ServerProcess server) throws IOException {
