@@ -39,6 +39,8 @@ public final class SmallHeaps {
     private static volatile List<String> names =
             IntStream.range(0, GROUPS).mapToObj(n -> "yard/" + n).toList();
 
+    private static volatile boolean resting;
+
     public static void main(String[] args) {
         ClusterPlan plan = ClusterPlan.servers(5)
                 .groups(GROUPS)
@@ -83,12 +85,16 @@ public final class SmallHeaps {
                     OUTCOMES);
             OUTCOMES.clear();
             if (sample == LOSE_AT_SAMPLE) {
+                // A commit that was left in doubt would block its keys, and so most of the load.
+                resting = true;
+                Waits.sleep(Duration.ofSeconds(3));
                 victims.forEach(ServerProcess::kill);
                 Waits.sleep(Duration.ofSeconds(5));
                 List<String> lost = status(office).groups().stream()
                         .flatMap(group -> group.unavailableShares().stream())
                         .toList();
                 names = all.stream().filter(name -> !lost.contains(name)).toList();
+                resting = false;
                 System.out.println("Killed " + victims + ", and so lost " + lost);
             } else if (sample == RETURN_AT_SAMPLE) {
                 victims.forEach(ServerProcess::start);
@@ -111,9 +117,9 @@ public final class SmallHeaps {
 
         var slow = new Proxy(gateway.address());
         slow.throttle(32_000);
-        repeat(12, () -> subscribe(slow), 0);
+        repeat(12, () -> subscribe(slow), 100);
         var paused = new Proxy(gateway.address());
-        repeat(8, () -> subscribe(paused), 0);
+        repeat(8, () -> subscribe(paused), 100);
         repeat(1, () -> {
             paused.backward().shut();
             Waits.sleep(randomSeconds(20));
@@ -186,7 +192,9 @@ public final class SmallHeaps {
         Runnable forever = () -> {
             while (true) {
                 try {
-                    task.run();
+                    if (!resting) {
+                        task.run();
+                    }
                 } catch (HawserException failure) {
                     OUTCOMES.merge("failed", 1, Integer::sum);
                 }

@@ -50,6 +50,9 @@ public final class Heap {
     /** A copy lags behind its replica, and so may be larger by this much. */
     private static final int LAG_PERCENT = 3;
 
+    /** This is for what does not shrink with the heap: the server itself, its buffers, and the gaps that large arrays leave between them. */
+    private static final long SET_ASIDE_BYTES = 64 << 20;
+
     private static final int LOGS_PERCENT = 8;
     private static final int FEEDS_PERCENT = 6;
 
@@ -134,6 +137,11 @@ public final class Heap {
         this.heapBytes = heapBytes;
         this.hasGateway = hasGateway;
         this.bytesPerReplica = bytesPerReplica;
+    }
+
+    /** Returns how much of a real heap the account may share out. */
+    public static long usableOf(long realBytes) {
+        return realBytes - Math.min(SET_ASIDE_BYTES, realBytes / 4);
     }
 
     /** Returns an account that never runs short. */

@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.monitor.LiveMeters;
 import dev.hawser.server.host.monitor.Monitor;
@@ -141,7 +142,7 @@ public final class HostedServer {
                 config.seeds().keySet().stream().filter(id -> id != config.id()).toList();
         return ServerSettings.of(config.member(), seeds)
                 .withLoops(config.storeThreads(), config.gatewayThreads())
-                .withHeap(Runtime.getRuntime().maxMemory())
+                .withHeap(Heap.usableOf(Runtime.getRuntime().maxMemory()))
                 .withStore(config.tuning().store())
                 .withGateway(config.tuning().gateway());
     }
