@@ -1,6 +1,6 @@
 # Remembered deletes overrun a heap that is called full
 
-Reports: X8 K29. Harm: crash. State: partly fixed.
+Reports: X8 K29. Harm: crash. State: fixed.
 
 **How it showed.** Each commit deleted 2,000 objects with long keys, and put as many under new keys. The server said that it was full, took every commit all the same, and died after 23 s.
 
@@ -8,14 +8,13 @@ Reports: X8 K29. Harm: crash. State: partly fixed.
 
 **Fix.** Remembered deletes are history, and fall under [its limit](ledgers-are-not-counted.md). A gateway that is short of memory forgets its own at once, which only costs a late client a fresh copy. We first charged the delete in the rehearsal, as the report suggests. That refused every move of an object on a full cluster, which the documents allow, so we dropped it.
 
-**Cost.** As for ledgers.
+A dump of a dying heap then showed the rest. The server's own gateway had fallen off the feed, and was copying the share again with all its deletes. That copy could not keep up with the writer, 90 MB of entries waited for it uncounted, and the leader kept an old tree of deletes alive.
+Now deletes count twice, copies for gateways leave them out while any heap is short, and the entries that wait for a copy count against the gateway's room, and are dropped when that is overdrawn.
 
-**Test.** `BoundedMemoryTest.deletesThatAreRememberedFit`, which had 10 MB live in a heap of 8 MB before the fix.
+**Cost.** As for ledgers. Half as many deletes fit into a minute. While memory is short, a client that is behind a gateway's new copy needs a fresh copy itself.
 
-**Review.** A second person reran the first reproduction on a real server of 512 MB, on a very busy machine, and **it still shows**. The server died of `OutOfMemoryError` in three of four runs, after about 90 commits. The only change to the reproduction was to confirm its open, as the protocol now demands.
+**Test.** `BoundedMemoryTest.deletesThatAreRememberedFit` (10 MB live in a heap of 8 MB before the fix), `deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector` and `aGatewayOfAClusterThatIsShortOfMemoryIsNotSentTheRememberedDeletes`, which all failed before. No test isolates the waiting entries.
+The first reproduction now leaves a server of 512 MB alive in four of four runs, with about 40% of its heap in use at the end. With commits of a quarter the size, a server of 256 MB lives too.
 
-Two more runs also sampled the live heap, and their servers lived. At 512 MB, writes were refused from 61% on, with 334 MB live. At 2 GB, up to 1,450 MB were live, and nothing had been refused when the run ended. So the limit works, but it seems to leave the collector too little room: history alone may take 60% of the heap, and logs, feeds and commits in progress come on top. No dying heap was examined. Try a lower limit for history, and judge it on real servers. The account also leaves out that a server's own gateway has a copy of the deletes.
-
-`BoundedMemoryTest.deletesThatAreRememberedLeaveAThirdOfTheHeapToTheCollector` is expected to fail, with 71% live. The simulation has no collector, so that third is an estimate.
-
-**For users.** Deleting hundreds of megabytes of keys within a minute can still make a server with a small heap run out of memory (seen at 512 MB).
+**Review.** A second person reran the first reproduction after the first fix, on a real server of 512 MB and a very busy machine. The server died of `OutOfMemoryError` in three of four runs, after about 90 commits. The only change to the reproduction was to confirm its open, as the protocol now demands.
+Two more runs sampled the live heap, and their servers lived: with 334 MB live at 512 MB, and 1,450 MB at 2 GB. That led to the second half of the fix.
