@@ -11,7 +11,7 @@ An attempt waits for a round that began after its call, and gets a later time th
 Waiting for every *group* to pledge was not chosen, since any election would then stop all commits.
 
 A store promises nothing more than 1.5 s beyond its saved time, and after a start is silent until its clock has passed that. [real-time.pml](../../verify/model/real-time.pml) holds with any clocks and with restarts, and fails without any one of seven rules.
-It leaves out old or empty disks and new stores, and each of the three broke the order in a story. So a store that starts also asks every other server for its clock, and a server answers only once it counts that store. This rule is tested, but not modelled.
+It leaves out old or empty disks and new stores, and each of the three broke the order in a story. So a store that starts also asks every other server for its clock, and a server answers only once it counts that store. This rule is tested, but not modelled. Until then the store is not ready, so a rolling restart leaves every round its majority.
 
 *What is left.* A gateway that reaches no majority of the stores goes on after a second, since it may reach healthy groups. So does a starting store that cannot reach all servers, which matters only if it has lost its disk or is new. Removing two stores that were cut off meanwhile is the same case.
 If one call returns on one side of such a cut and another begins on the other, no message has passed between them. The second side then acts the same whatever time the first got, so only agreeing clocks, or stopping a side that may have healthy groups, can order their **times**.
@@ -36,8 +36,8 @@ A view can still go wrong if both calls fall into the round trip in which the cu
 These are of the first version. In it, commits across groups also cost a hot key 9% of its handoffs, as they raised its group's stamps. They now raise only its proposals, and cost under 3%.
 If half of the stores are lost at once, the groups that survive wait once, for a second. After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round.
 
-**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. In `OrderOfTimesTest`, the stories of lost disks, new stores and a healed cut each failed without their own rule, and `thoughNoMessageCanPassBetweenTheirSides` is expected to fail.
-The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction had 0 of 306 pairs in the wrong order with the first version, against 403 of 444.
+**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart and a healed cut each failed without their own rule, and `thoughNoMessageCanPassBetweenTheirSides` is expected to fail.
+The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 One limit on speed in `RecoveryUnderLoadTest` [was lowered](../changed-tests.md).
 
 **For users.** While a partition cuts a gateway off from half of the stores or more, commits on its two sides are ordered by the servers' clocks. If those drift apart, a later commit can get the earlier time, and as the cut heals a snapshot could show it first.

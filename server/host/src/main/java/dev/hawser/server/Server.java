@@ -323,6 +323,7 @@ public final class Server {
                 && isDiskWorking()
                 && directory != null
                 && membership.isMember()
+                && (replicas == null || timekeeper.takesPart())
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
                 && (gateway == null || gateway.isReady());
     }

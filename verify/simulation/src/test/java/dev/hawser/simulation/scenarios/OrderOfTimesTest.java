@@ -99,6 +99,20 @@ class OrderOfTimesTest {
     }
 
     @Test
+    void aRollingRestartLeavesEveryRoundItsMajority() {
+        story.passMillis(900);
+        third.kill();
+        third.start();
+        story.cluster.await(third::isReady, Micros.ofSeconds(5), () -> "it is ready");
+        behind.kill();
+        long startMicros = story.cluster.timeline().nowMicros();
+
+        commit(first, "share2");
+
+        assertThat(story.cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(20));
+    }
+
+    @Test
     void aGroupThatOutlivesMostStoresWaitsForThemOnlyOnce() {
         third.cutPower();
         behind.cutPower();
