@@ -37,4 +37,5 @@ The hostile clients now confirm their orders, or those would no longer reach the
 
 A third person attacked `Keep` and the note. They found no late deletion that strikes a created share, by reading, and 100 creators got through beside a deletion that waited for a move (`CrowdedOrdersTest`). `Keep` shares its read of the directory with all other requests of the server, as `locate` does.
 `Keep` cannot keep a deletion out, but an older road could: anybody with the write right could order the deletion of an existing share as absent, again and again, and each order made the admin's ticket lapse. Such an order now has a subject of its own, to which only creations give way (`CrowdedOrdersTest.ordersThatSayAShareIsAbsentDoNotKeepItsDeletionOut`, which failed before).
+With `Keep` made to do nothing, four stories of `LateOrdersTest` fail, but 200 s of harsh seeds did not, so only the stories guard it.
 Every sample begins with `create`, so such a program cannot start while the directory has no leader. Its error names the directory, and `open` works (`LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown`).
