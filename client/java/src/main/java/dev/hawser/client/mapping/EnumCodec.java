@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class EnumCodec implements Codec {
     private static final String STAND_IN = "UNKNOWN";
 
-    /** The constants that an enum lacks, and that this process has read. Two are enough to know that there are several. */
-    private static final ClassValue<Set<String>> UNKNOWNS_MET = new ClassValue<>() {
+    /** The stored names that this process has read as an enum's stand-in, its own included. Two are enough to know that there are several. */
+    private static final ClassValue<Set<String>> READ_AS_STAND_IN = new ClassValue<>() {
         @Override
         protected Set<String> computeValue(Class<?> type) {
             return ConcurrentHashMap.newKeySet();
@@ -50,10 +50,10 @@ final class EnumCodec implements Codec {
     public @Nullable Object decode(Slice value) {
         String name = Values.toString(value);
         Object constant = byName.get(name);
-        if (constant != null) {
+        if (constant != null && !name.equals(STAND_IN)) {
             return constant;
         }
-        Set<String> met = UNKNOWNS_MET.get(type);
+        Set<String> met = READ_AS_STAND_IN.get(type);
         if (met.size() < 2) {
             met.add(name);
         }
@@ -66,19 +66,25 @@ final class EnumCodec implements Codec {
         return byName.get(STAND_IN);
     }
 
-    /** Tells whether the stored constant is unknown, and the only one that the stand-in has stood for. */
-    boolean standsOnlyFor(Slice stored) {
-        return hides(stored) && decode(stored) != null && UNKNOWNS_MET.get(type).size() == 1;
+    /** Demands that the stand-in which is to go over an unknown constant can only have been read from that constant. */
+    void requireStandsOnlyFor(Slice unknown) {
+        if (!READ_AS_STAND_IN.get(type).equals(Set.of(Values.toString(unknown)))) {
+            throw ambiguousStandIn();
+        }
     }
 
     /** A constant has no room to say what it was read from. So once the stand-in has stood for another, it may do so wherever it is. */
     void requireNoStandIn(Object value) {
-        if (value.equals(standIn()) && !UNKNOWNS_MET.get(type).isEmpty()) {
-            throw new MappingException("This " + type.getSimpleName() + "." + STAND_IN
-                    + " may stand for a constant that this version does not know, which would be lost. Move such a "
-                    + "value with moveTo, do not write it back, or keep it inside a record. If you mean " + STAND_IN
-                    + " itself, use overwrite.");
+        if (value.equals(standIn()) && !Set.of(STAND_IN).containsAll(READ_AS_STAND_IN.get(type))) {
+            throw ambiguousStandIn();
         }
+    }
+
+    private MappingException ambiguousStandIn() {
+        return new MappingException("This " + type.getSimpleName() + "." + STAND_IN
+                + " may stand for a constant that this version does not know, which would be lost. Move such a "
+                + "value with moveTo, do not write it back, or keep it inside a record. If you mean " + STAND_IN
+                + " itself, use overwrite.");
     }
 
     @Override

@@ -269,6 +269,28 @@ class VersionsTest {
     }
 
     @Test
+    void theConstantUnknownItselfIsRefusedRatherThanDroppedOverAnUnknownConstant() {
+        enum Unread {
+            UNKNOWN
+        }
+        enum Copied {
+            UNKNOWN
+        }
+        ShareWriter statuses = shareWith(ObjectMapper.of(NewStatus.class).encode(NewStatus.QUARANTINED));
+        ObjectMapper<Copied> mapper = ObjectMapper.of(Copied.class);
+        Key meant = Key.of("meant");
+        mapper.put(statuses, meant, Copied.UNKNOWN);
+        Copied read = Objects.requireNonNull(mapper.get(statuses, meant));
+        assertThat(mapper.get(statuses, KEY)).isEqualTo(Copied.UNKNOWN);
+
+        assertThatThrownBy(() -> mapper.put(statuses, KEY, read)).isInstanceOf(MappingException.class);
+        for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> ObjectMapper.of(Unread.class).put(statuses, KEY, Unread.UNKNOWN))
+                    .isInstanceOf(MappingException.class);
+        }
+    }
+
+    @Test
     void anUpdateOfANestedRecordKeepsItsUnknownFields() {
         old.update(share, KEY, Update.set("weight", 2));
         assertThat(share.hasRead(KEY)).isFalse();
