@@ -151,6 +151,10 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.calls.onShortcutLost(id);
   }
 
+  onMovingAsAsked(): void {
+    this.openings.onMovingAsAsked();
+  }
+
   onSessionLost(): void {
     this.openings.onDownloadLost();
     this.#shortcuts.closeAll();

@@ -51,6 +51,24 @@ test('a download that the gateway ends starts again, but not for ever', async ()
   expect(onFailure).toHaveBeenCalled();
 });
 
+test('a download starts again when the process moves because its gateway is about to stop', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start(['gateway:1', 'gateway:2']);
+  const onFailure = vi.fn();
+  hawser.open('crane').catch(onFailure);
+  await gateway.opened(2, 3);
+  await gateway.entrySlowly(3, 150, 60, 400, putSlot('a', 'x'.repeat(100)));
+
+  await gateway.giveNotice();
+  await gateway.welcome();
+  const candidate = gateway.packets;
+  await gateway.pulse();
+  await gateway.welcome();
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(gateway.packets).not.toBe(candidate);
+  expect(onFailure).not.toHaveBeenCalled();
+});
+
 test('an open that is never answered ends, though the frames of other shares fill the link', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const onFailure = vi.fn();

@@ -33,6 +33,8 @@ export interface ConnectionListener {
   heldShares(): { view: number; shares: number[] };
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
   onMessage(message: ToProcess): void;
+  /** The session is about to be given up for another, at its gateway's wish. */
+  onMovingAsAsked(): void;
   onSessionLost(): void;
   /** The connection is about to close, as the process's copies hold something that the cluster has lost. */
   onHistoryLost(): void;
@@ -96,7 +98,7 @@ export class Connection {
       unavailableShares: () => this.#unavailable,
       dialTicks: () => this.#dialTicks(),
       send: (message) => this.send(message),
-      switchTo: (url, why) => this.#switchTo(url, why),
+      switchTo: (url, why, wasAsked) => this.#switchTo(url, why, wasAsked),
     });
     this.#trouble = { code: 'unavailable', text: `None of ${urls.join(', ')} has answered yet.` };
   }
@@ -253,7 +255,8 @@ export class Connection {
   }
 
   /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
-  #switchTo(url: string, why: string): void {
+  #switchTo(url: string, why: string, wasAsked: boolean): void {
+    if (wasAsked) this.listener.onMovingAsAsked();
     this.#silentTicks = 0;
     this.#addresses.onAnswered();
     this.#addresses.turnTo(url);

@@ -38,7 +38,7 @@ export interface Traveller {
   /** How much longer than on a fast network it takes to be welcomed. */
   dialTicks(): number;
   send(message: ToGateway): void;
-  switchTo(url: string, why: string): void;
+  switchTo(url: string, why: string, wasAsked: boolean): void;
 }
 
 interface Search {
@@ -270,7 +270,7 @@ export class RouteChooser {
     ) {
       this.#declinesUntilTick = this.#ticks + REFERRAL_REST_TICKS;
     }
-    this.traveller.switchTo(candidate.url, REASONS[reason]);
+    this.traveller.switchTo(candidate.url, REASONS[reason], reason === 'notice' || reason === 'referral');
   }
 
   #giveUp({ reason }: Search): void {

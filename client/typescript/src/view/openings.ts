@@ -17,6 +17,8 @@ const FRAMES_AHEAD = 3;
 const LONG_FRAME_MS = 250;
 /** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
 const SENT_AWAY_MS = 60_000;
+/** A download starts again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
+const EXCUSED_MOVES = 3;
 
 interface Opening {
   readonly names: readonly string[];
@@ -29,6 +31,7 @@ interface Opening {
   /** How long after its beginning it fails. Frames that it has had to wait for add to that. */
   allowedMs: number;
   framesAheadLeft: number;
+  movesLeft: number;
   sentAwayLeftMs: number;
   hasLostItsCopy: boolean;
   /** Takes a failure, or else the shares that were asked for. */
@@ -77,6 +80,7 @@ export class Openings {
       const opening: Opening = {
         ...{ names: [...new Set(names)], asked: names, create, began: new Moment(), perhapsStale: new Set(names), end },
         ...{ allowedMs: timeoutMs, framesAheadLeft: FRAMES_AHEAD, sentAwayLeftMs: SENT_AWAY_MS, hasLostItsCopy: false },
+        movesLeft: EXCUSED_MOVES,
       };
       const expire = () => {
         const isExcused = this.#downloadBegan && (opening.framesAheadLeft > 0 || this.#isArriving(opening));
@@ -116,6 +120,14 @@ export class Openings {
       }
     }
     this.#downloadBegan = undefined;
+  }
+
+  /** Hears that the session is about to be given up at its gateway's wish, which says nothing against the link. */
+  onMovingAsAsked(): void {
+    if (!this.#downloadBegan) return;
+    for (const opening of this.#waiting) {
+      if (opening.movesLeft-- > 0) opening.allowedMs += this.#frameMs(opening);
+    }
   }
 
   /** Hears that the session is lost. If the link has broken, the time of its last frame counts, since the next may break off too. */

@@ -181,6 +181,11 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(2).byte(9).string('The link is too slow.'));
   }
 
+  /** Says that it is about to stop. */
+  giveNotice(): Promise<void> {
+    return this.#say(new Writer().byte(18));
+  }
+
   askReceipt(): Promise<void> {
     return this.#say(new Writer().byte(26));
   }

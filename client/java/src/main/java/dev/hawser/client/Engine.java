@@ -218,6 +218,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
+    public void onMovingAsAsked() {
+        openings.onMovingAsAsked();
+    }
+
+    @Override
     public void onSessionLost() {
         shortcuts.closeAll();
         openings.onDownloadLost(connection.wasSentAway());

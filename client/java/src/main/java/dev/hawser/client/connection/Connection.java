@@ -165,6 +165,12 @@ public final class Connection {
         }
     }
 
+    /** Switches because the gateway has asked the process to, and not for any fault. */
+    void moveAsAsked(String address, String reason) {
+        listener.onMovingAsAsked();
+        switchTo(address, reason);
+    }
+
     private void leaveFor(Session current, String address, String reason) {
         abandon(
                 current,
@@ -492,6 +498,9 @@ public final class Connection {
 
         /** Comes a few times a second, with or without a session. */
         void onTick();
+
+        /** The session is about to be given up for another, at its gateway's wish. */
+        void onMovingAsAsked();
 
         void onSessionLost();
 

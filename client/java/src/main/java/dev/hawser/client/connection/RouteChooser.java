@@ -369,7 +369,11 @@ final class RouteChooser {
                     && !(connection.holdsNothing() && ++memory.freeReferrals <= tuning.freeReferrals())) {
                 memory.declinesUntilMicros = loop.nowMicros() + tuning.referralRestMicros();
             }
-            connection.switchTo(candidate.address(), reason.text);
+            if (reason == Reason.NOTICE || reason == Reason.REFERRAL) {
+                connection.moveAsAsked(candidate.address(), reason.text);
+            } else {
+                connection.switchTo(candidate.address(), reason.text);
+            }
         }
 
         private void giveUp() {

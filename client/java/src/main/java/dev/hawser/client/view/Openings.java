@@ -47,6 +47,9 @@ public final class Openings {
     /** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
     private static final long SENT_AWAY_MICROS = Micros.ofSeconds(60);
 
+    /** A download starts again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
+    private static final int EXCUSED_MOVES = 3;
+
     private final Loop loop;
     private final Requests requests;
     private final Views views;
@@ -93,6 +96,13 @@ public final class Openings {
         if (downloading) {
             waiting.forEach(Opening::allowForFrame);
             downloading = false;
+        }
+    }
+
+    /** Hears that the session is about to be given up at its gateway's wish, which says nothing against the link. */
+    public void onMovingAsAsked() {
+        if (downloading) {
+            waiting.forEach(Opening::allowForMove);
         }
     }
 
@@ -293,6 +303,7 @@ public final class Openings {
         private final long beganMicros = loop.nowMicros();
         private long dueMicros;
         private int framesAheadLeft = FRAMES_AHEAD;
+        private int movesLeft = EXCUSED_MOVES;
         private long sentAwayLeftMicros = SENT_AWAY_MICROS;
         private boolean hasLostItsCopy;
         private Timer deadline;
@@ -331,6 +342,13 @@ public final class Openings {
             } else if (frameMicros >= LONG_FRAME_MICROS && framesAheadLeft > 0) {
                 framesAheadLeft--;
                 dueMicros += frameMicros;
+            }
+        }
+
+        void allowForMove() {
+            if (movesLeft > 0) {
+                movesLeft--;
+                dueMicros += frameMicros();
             }
         }
 
