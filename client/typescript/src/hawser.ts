@@ -1,4 +1,5 @@
 import type { ConnectionState } from './connection/connection.js';
+import { requireSendable } from './connection/requests.js';
 import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
 import { Tokens, type TokenSource } from './connection/tokens.js';
 import { Engine } from './engine.js';
@@ -108,6 +109,7 @@ export class Hawser {
 
   /** Returns the names of the shares that start with the prefix and that the token may read. */
   async list(prefix = ''): Promise<string[]> {
+    requireSendable([prefix]);
     return (await this.#engine.requests.ask({ kind: 'listShares', prefix }, this.#deadlineMs)).names;
   }
 
@@ -121,6 +123,7 @@ export class Hawser {
    * @returns false if there was no such share
    */
   async delete(name: string, id?: number): Promise<boolean> {
+    requireSendable([name]);
     const { requests } = this.#engine;
     // The request names the share's id, since it may be repeated after another share has taken the name.
     const share = await requests.ask({ kind: 'locate', name }, this.#deadlineMs).then(
@@ -161,6 +164,7 @@ export class Hawser {
 
   /** Asks the cluster which share has a name, which group holds it, and which server leads that. */
   async locate(name: string): Promise<ShareLocation> {
+    requireSendable([name]);
     const { share, group, leader } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
     return { id: share, group, leader };
   }
@@ -336,6 +340,7 @@ export class Hawser {
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
     const [asked, startMs] = [[names].flat(), performance.now()];
+    requireSendable(asked);
     if (create && asked.length > 0) {
       // Any process's deletion that got no answer may still be on its way, and must not strike a share that this returns.
       await this.#engine.requests.ask({ kind: 'keep', names: [...new Set(asked)] }, this.#deadlineMs);

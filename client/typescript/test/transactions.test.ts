@@ -203,6 +203,17 @@ test('a transaction with more items than a gateway takes is refused, and not sen
     expect(await hawser.tryTransact(deleting(count))).toMatchObject({ status: 'refused', reason: 'tooLarge' });
 });
 
+test('names that no gateway would take fail their call alone', async () => {
+  const hawser = await cluster.connect();
+  await hawser.create('beside').then((share) => share.close());
+  const [many, long] = [Array.from({ length: 250_001 }, (_, i) => `s${i}`), 'x'.repeat(40 << 20)];
+
+  for (const call of [() => hawser.create(many), () => hawser.open(['beside', long]), () => hawser.list(long)])
+    expect(await call().catch((failure) => failure.reason)).toBe('tooLarge');
+
+  expect(await hawser.open('beside')).toMatchObject({ name: 'beside' });
+});
+
 test('connecting gives up on a token function that never answers', async () => {
   const connecting = Hawser.connect(cluster.addresses, { token: () => new Promise(() => {}), deadlineMs: 100 });
 

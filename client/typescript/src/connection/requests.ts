@@ -1,4 +1,5 @@
 import { errorFor, RefusedError } from '../errors.js';
+import { utf8 } from '../kernel/keys.js';
 import { refused } from '../outcomes.js';
 import { encode, type Question } from '../wire/to-gateway.js';
 import type { Incoming, Problem } from '../wire/to-process.js';
@@ -30,6 +31,17 @@ interface Request {
 }
 
 const PASSING_PROBLEMS: Problem['code'][] = ['overloaded', 'unavailable', 'tryElsewhere'];
+
+const MAX_NAMES = 250_000;
+const MAX_BYTES_OF_NAMES = 32 << 20;
+
+/** Throws for names that would be changed on the wire, or for which a gateway would end every session that repeats them. */
+export function requireSendable(names: readonly string[]): void {
+  const bytes = names.reduce((sum, name) => sum + utf8(name).length, 0);
+  if (names.length <= MAX_NAMES && bytes <= MAX_BYTES_OF_NAMES) return;
+  const limit = `One call may name ${MAX_NAMES} shares in ${MAX_BYTES_OF_NAMES} bytes`;
+  throw new RefusedError(refused('tooLarge', `${limit}, and this one names ${names.length} in ${bytes}.`));
+}
 
 /** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
 export class Requests {

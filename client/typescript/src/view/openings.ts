@@ -2,7 +2,6 @@ import type { Connection } from '../connection/connection.js';
 import { after, Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError } from '../errors.js';
-import { requireWellFormed } from '../kernel/keys.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -69,7 +68,6 @@ export class Openings {
    */
   open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
     return new Promise((resolve, reject) => {
-      names.forEach(requireWellFormed);
       const end = (result: Error | ShareIdentity[]) => {
         clearTimeout(timer);
         if (!this.#waiting.delete(opening)) return;
