@@ -13,4 +13,6 @@ No fix is possible without those: the old program and the new one make the same 
 
 **Test.** `value-text.test.ts`, "a number that has been widened to a decimal still adds up", which failed before the fix. The test after it is expected to fail. The report had no reproduction for TypeScript.
 
+**Review.** A second person checked that argument, and agrees. Storing a decimal that fits as a plain number would only move the fault to the programs that declare a `Decimal`.
+
 **For users.** An old TypeScript program can compute with a number that has been widened to `BigDecimal`, but it is an object to `===` and `typeof`.

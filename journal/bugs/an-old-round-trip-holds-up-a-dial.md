@@ -11,3 +11,5 @@ Reports: none. Harm: hang. State: fixed.
 **Cost.** A process whose round trip really is over a second may need a second dial, and is `DISCONNECTED` meanwhile.
 
 **Test.** `OldRoundTripTest`, and "round trips that were held up…" in `slow-link.test.ts`. Both failed before the fix. The seed passes on the code that it failed on, with this bound added.
+
+**Review.** A second person read the change in both clients, and found nothing. The bound leaves a later dial at least the time that a process's first dial gets.

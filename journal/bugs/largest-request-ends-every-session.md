@@ -6,8 +6,11 @@ Reports: C14 T12. Harm: hang. State: fixed.
 
 **Cause.** The gateway counts every list item, and the clients did not.
 
-**Fix.** A commit counts two items for each share. In Java, a call with too many or too long names fails before it is sent.
+**Fix.** A commit counts two items for each share. In both clients, a call with too many or too long names fails before it is sent.
 
 **Cost.** The largest commit is smaller by one item for each share.
 
 **Test.** `OutcomesTest.theListOfGroupsCountsAmongWhatAGatewayDecodes` and `ViewsTest.namesThatCannotBeSentAsTheyAreFailTheirCallAlone`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person found that TypeScript had no limit on the bytes of names, and none on their number in `create`, which asks the directory before it counts shares. A `create` of 250,001 names ran until its deadline. Such calls are now refused as `tooLarge`.
+"names that no gateway would take fail their call alone" in `transactions.test.ts` failed before.

@@ -11,3 +11,5 @@ Reports: K19. Harm: hang. State: fixed.
 **Cost.** A new message in the client's protocol, and one more copy of such packets at each end.
 
 **Test.** `SlowLinkLimitsTest.aLongListOfSharesIsNotTakenForSilence`, which is the first reproduction, and "a long list of shares is not taken for silence" in `slow-link.test.ts`. Both failed before the fix.
+
+**Review.** A second person read both ends for receipts, order and torn parts, and found nothing. Parts belong to their session, receipts count them as they were sent, and the gateway's record of packets is bounded. A process puts no bound on the parts that it joins, as on the frames of its gateway. The browser tests pass.

@@ -12,3 +12,5 @@ It dials them with `wss:` if any given address has that, and a token is only eve
 **Cost.** A program in Node that must keep to a proxy has to say so. If it does not, its way back to the proxy takes up to a dial longer.
 
 **Test.** In `routes.test.ts`, "a process whose given gateway has died…" and "a gateway that was not given is dialled with TLS…" failed before the fix. Two more hold what must not change.
+
+**Review.** A second person read the change for a token that could go unprotected, and found none. A token demands `wss:` of every given address, and then each learned one has it too. The browser tests pass.

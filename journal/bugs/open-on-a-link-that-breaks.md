@@ -17,4 +17,8 @@ or the kept keys could be of a history that has since been lost. A catch-up that
 
 **Test.** `SlowLinkLimitsTest.anOpenEndsThough…`, which is the first reproduction, `anOpenWhoseDownloadIsLost…` and `anOpenOfALostShareEnds…`, and two tests in `slow-link.test.ts`. All failed before the fix. `aShareThatIsAskedForAgainAndAgainOpens…` is expected to fail.
 
+**Review.** A second person broke the fix. A process that left a gateway on notice of a planned stop lost its download, and that time counted, so an open on a sound link failed. The time lost in up to three moves that a gateway asks for is now excused.
+`SlowLinkLimitsTest.anOpenOutlastsThePlannedStopOfItsGateway` and a test in `slow-link.test.ts` failed before.
+Leaving a closed share out of a frame held. Four processes on throttled links closed and opened a busy share 689 times, with cancelled opens and broken links, and none of 9,598 views was torn. By reading, neither client sends a close that can cross the answer to an open.
+
 **For users.** A download that is interrupted starts again, so on a link that breaks more often than a share takes to arrive, every open of it fails.

@@ -15,3 +15,5 @@ After two silent dials in a row, a process with over five addresses asks five or
 **What remains.** In a split, a process that has shares moves for those, and not for another that it is trying to open. A process that has never been welcomed knows only the addresses that it was given.
 
 **Test.** `ReachableServerTest`, `SplitInTwoTest`, and the last tests of `routes.test.ts`, which failed before the fix. `GatewaysInAnOutageTest.whenAllGatewaysAreCutFromTheStoresProcessesSoonFindTheStores` now allows 8 s, and not 120. On real processes with five gateways, the first commit came after 5.7 s, where it took 118.
+
+**Review.** A second person read the change in both clients, and found nothing. `OutOfTouch` names only gateways that the welcome names too, and a process dials only those that it was given or has learned. The changed tests are stricter than the old ones. A crowd on TLS was not measured.
