@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
 public final class ClaimTable<H> {
+    /** Looking at a holder of ranges takes a search and several comparisons of keys. */
+    private static final int STEPS_PER_RANGE = 6;
+
     private final IntMap<OfShare<H>> shares = new IntMap<>();
     private final Comparator<? super H> order;
 
@@ -158,14 +161,14 @@ public final class ClaimTable<H> {
         return find(claim, Allowance.UNLIMITED, test);
     }
 
-    /** Does the same, with one step for each held claim that it looks at. */
+    /** Does the same, and takes steps for each held claim that it looks at. */
     public @Nullable Held<H> find(Claim claim, Allowance allowance, Predicate<Held<H>> test) {
         OfShare<H> share = shares.get(claim.share());
         if (share == null) {
             return null;
         }
         for (HeldRanges<H> ranges : share.ranges) {
-            if (!allowance.take(1)) {
+            if (!allowance.take(STEPS_PER_RANGE)) {
                 return null;
             }
             Held<H> held = ranges.find(claim.span(), allowance, test);
@@ -204,7 +207,9 @@ public final class ClaimTable<H> {
             return null;
         }
         Held<H> last = null;
-        for (int i = countBefore(share.ranges, limit) - 1; i >= 0 && last == null && allowance.take(1); i--) {
+        for (int i = countBefore(share.ranges, limit) - 1;
+                i >= 0 && last == null && allowance.take(STEPS_PER_RANGE);
+                i--) {
             last = share.ranges.get(i).find(claim.span(), allowance, held -> test.test(held.claim()));
         }
         for (List<Held<H>> peers : share.keysWithin(claim.span())) {
