@@ -35,8 +35,8 @@ public final class Heap {
     /** Work in progress gets what the data leaves of this. The rest is for the fixed parts, the server itself and the collector. */
     private static final int WORK_PERCENT = 65;
 
-    /** On its way from a packet through a log and a feed into frames, a commit was seen to be in one heap so many times at once. */
-    private static final int COPIES_OF_WORK = 8;
+    /** On its way from a packet through a log and a feed into frames, a commit is in one heap up to eight times. It may take only half of a budget. */
+    private static final int BUDGETS_IN_ROOM = 6;
 
     /** A full cluster must still take deletes, and a write of the largest object. */
     private static final long LEAST_WORK_BYTES = 4 << 20;
@@ -201,8 +201,8 @@ public final class Heap {
     /** Takes what the running servers have last said of their heaps, this one included. */
     public void shareWorkWith(List<Room> rooms) {
         long freeBytes = rooms.stream().mapToLong(Heap::freeForWork).min().orElse(Long.MAX_VALUE);
-        workBytes = Math.max(LEAST_WORK_BYTES, Math.min(MemoryBudget.MOST_BYTES, freeBytes / COPIES_OF_WORK));
-        arrivingBytes = 2 * Math.max(LEAST_WORK_BYTES, freeForWork(room()) / COPIES_OF_WORK);
+        workBytes = Math.max(LEAST_WORK_BYTES, Math.min(MemoryBudget.MOST_BYTES, freeBytes / BUDGETS_IN_ROOM));
+        arrivingBytes = 2 * Math.max(LEAST_WORK_BYTES, freeForWork(room()) / BUDGETS_IN_ROOM);
     }
 
     /** Returns how much the clients' messages may take while they arrive. It is more than a commit may, so that most get a clear refusal. */
