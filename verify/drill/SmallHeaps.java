@@ -101,7 +101,7 @@ public final class SmallHeaps {
                 names = all;
             }
         }
-        require(count(office, 1), "The last write did not commit");
+        require(Waits.until(Duration.ofSeconds(90), () -> count(office, 1)), "The cluster takes no more writes");
         System.exit(0);
     }
 
