@@ -1,15 +1,19 @@
 # On busy gateways half the views fall a minute behind
 
-Reports: L6 K30. Harm: hang. State: open.
+Reports: L6 K30. Harm: hang. State: fixed.
 
-**How it showed.** Six gateways shared one core. At 6,000 calls a second some processes stayed current, and the views of the others fell 77 s behind. After stalls, processes wandered until every gateway held every share, and the cluster collapsed.
+**How it showed.** Six gateways shared one core. At 6,000 calls a second some processes stayed current, and the views of the others fell 77 s behind. After stalls, processes wandered until every gateway held every share, and the cluster did not recover when the load fell.
 
-**Cause.** All bulky frames of a lane together get one part for each pass of the loop, and the current sessions take the rest. A process also leaves a gateway that is silent for half a second, and the old one keeps its shares for a minute.
+**Cause.** Everything that paces frames assumed that a pass of the lane's loop is short. All bulky frames together got one step in each pass, and any other frame one part. A receipt that had waited for the lane looked like a queue on the link, so the window shrank.
+The sessions that were current needed none of that, and their commits took the lane's time. Each process limits its own attempts, but the floors of a crowd add up to more than a gateway can serve.
 
-**Fix.** Not tried yet. Give bulky frames a share of the lane's time, and refuse new commits of all sessions while they cannot keep up.
+**Fix.** A lane measures how late it is (`Lateness`). That time counts as part of a receipt's round trip, a frame may fill its window in one long pass, bulky frames get about as much time as the lane's other work, and fewer time rounds overlap.
+That alone left views 20 to 50 s behind, since there is too little time for all. So a lane that is very late, or is late and has over a tenth of its views a second behind, sends `HoldBack` with each pulse. Both clients then halve their attempts in flight, and the rest wait in the process, where the usual rule refuses them.
+Refusing at the gateway was tried first. In the simulation, the refusals then took all of the lane's time.
+Processes still wander after stalls. That costs capacity until referrals have brought them back, and no longer keeps the cluster from recovering.
 
-**Cost.** None yet.
+**Cost.** The clients' protocol has `HoldBack`. After the last one, a process needs up to 5 s to regain its full limit. On a busy lane, other work can wait up to 100 ms for bulky frames.
 
-**Test.** `BusyGatewayTest.processesThatFellBehindAreNotLeftThereWhileOthersAreCurrent` is expected to fail. It shows the first cause, and not the wandering.
-
-**For users.** On gateways that are short of processor time, some clients' copies fall minutes behind, and the cluster can collapse instead of refusing work.
+**Test.** The stories of `BusyGatewayTest`, which failed before the fix, and one in `overload.test.ts`. In the crushing story the load starts at once at twice what the lane can read, so sessions time out before the word reaches them, and only the recovery is demanded.
+REAL
+The run on 48 cores in [performance.md](../../docs/performance.md#half-the-servers) has not been repeated.

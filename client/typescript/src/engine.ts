@@ -110,6 +110,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.#onMoved(message);
       case 'pulse':
         return this.#outages.onPulse(message);
+      case 'holdBack':
+        return this.calls.admission.holdBack();
       case 'hotKey':
         return this.#shortcuts.onHint(message);
       case 'excerpt':

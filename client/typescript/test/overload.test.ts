@@ -18,6 +18,7 @@ async function slowCluster() {
   let started = 0;
   return {
     inProgress: () => started - outcomes.length,
+    gateway,
     atCluster,
     outcomes,
     count: (status: string) => outcomes.filter((outcome) => outcome.status === status).length,
@@ -302,4 +303,17 @@ test('just after an outage only one call of a share waits for a turn, and later 
   await passWithNews(3000);
   await loseThree();
   expect(outcomes).toHaveLength(2);
+});
+
+test('a process holds back while its gateway asks, loses no call by it, and speeds up again by itself', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 1);
+
+  await cluster.gateway.holdBack();
+  await cluster.offer(2, 0.4, 0);
+  expect(cluster.atCluster).toHaveLength(1);
+
+  await cluster.offer(2, 3);
+  expect(cluster.inProgress()).toBe(0);
+  expect(cluster.count('committed')).toBe(cluster.outcomes.length);
 });

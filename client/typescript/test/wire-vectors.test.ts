@@ -119,6 +119,7 @@ const toProcess: ToProcess[] = [
   { kind: 'fragment', data: expect.any(Uint8Array) },
   { kind: 'packetPart', isLast: true, data: Uint8Array.of(18) },
   { kind: 'outOfTouch', gateways: ['127.0.0.1:7400'] },
+  { kind: 'holdBack' },
   { kind: 'askReceipt' },
   { kind: 'frameEnd', view: time, probe: 128 },
   { kind: 'committed', id, number: 2, time },

@@ -49,7 +49,7 @@ export class Admission {
   /** Tells whether a call with such a deadline is refused, and if so counts it. A queue no longer than the floor keeps the cluster busy. */
   refuses(deadlineMs: number): boolean {
     const waiting = this.#queue.size;
-    const hopedPerMs = this.#limiter.limit / TUNING.queueingMs;
+    const hopedPerMs = this.#limiter.ownLimit / TUNING.queueingMs;
     const refuses = waiting > this.#limiter.floor && this.#forecast.predictedWaitMs(waiting, hopedPerMs) > deadlineMs;
     if (refuses) {
       this.#forecast.onRefused();
@@ -77,6 +77,11 @@ export class Admission {
     };
     pass.become(this.defersBodies ? 'queued' : 'inFlight');
     return pass;
+  }
+
+  /** Takes the gateway's word that it lacks the time for all its work. */
+  holdBack(): void {
+    this.#limiter.holdBack(this.#load);
   }
 
   /** Notes that an attempt which was sent then has committed and come back in the view. */

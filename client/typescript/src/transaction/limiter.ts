@@ -7,6 +7,8 @@ const FLOOR = 0.9;
 const GROWTH_PER_ROUND = 1 / 32;
 /** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */
 const MOST_FOR_TURNS = 0.75;
+/** What a gateway has asked for is doubled whenever it has not asked again for so long. */
+const EASE_MS = 500;
 
 /** How many calls are under way, by what they wait for. */
 export interface Load {
@@ -26,11 +28,18 @@ export class Limiter {
   /** Attempts sent before then say nothing new. So a stall makes one slow round, however many it held up. */
   #slowAtMs = -Infinity;
   #lastRoundWasSlow = false;
+  #heldBack = { to: Infinity, atMs: 0 };
   #round: { startMs: number; samples: number; slowSamples: number; totalMs: number } | undefined;
 
   constructor(private readonly forecast: WaitForecast) {}
 
   get limit(): number {
+    const { to, atMs } = this.#heldBack;
+    return Math.min(this.#limit, to * 2 ** Math.floor((performance.now() - atMs) / EASE_MS));
+  }
+
+  /** What the process's own measurements give. A gateway that asks for less may be slow only for a moment. */
+  get ownLimit(): number {
     return this.#limit;
   }
 
@@ -41,7 +50,13 @@ export class Limiter {
   }
 
   hasRoom({ inFlight, awaitingTurns }: Load): boolean {
-    return inFlight + Math.min(awaitingTurns, Math.floor(MOST_FOR_TURNS * this.#limit)) < this.#limit;
+    const limit = this.limit;
+    return inFlight + Math.min(awaitingTurns, Math.floor(MOST_FOR_TURNS * limit)) < limit;
+  }
+
+  /** Takes the limit below the floor if need be. The floors of a crowd can add up to more than their gateway can serve. */
+  holdBack({ inFlight }: Load): void {
+    this.#heldBack = { to: Math.max(1, Math.floor(Math.min(this.limit, inFlight) / 2)), atMs: performance.now() };
   }
 
   onBack(sentMs: number, nowMs: number, load: Load): void {

@@ -65,6 +65,7 @@ export type ToProcess =
   | { kind: 'fragment'; data: Uint8Array }
   | { kind: 'packetPart'; isLast: boolean; data: Uint8Array }
   | { kind: 'outOfTouch'; gateways: string[] }
+  | { kind: 'holdBack' }
   | { kind: 'askReceipt' }
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
@@ -142,6 +143,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'packetPart', isLast: input.oneOf([false, true]), data: input.bytes() };
     case 61:
       return { kind: 'outOfTouch', gateways: input.list(readString) };
+    case 62:
+      return { kind: 'holdBack' };
     case 7:
       return { kind: 'frameEnd', view: input.varint(), probe: input.varint() };
     case 8:

@@ -186,6 +186,10 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(18));
   }
 
+  holdBack(): Promise<void> {
+    return this.#say(new Writer().byte(62));
+  }
+
   askReceipt(): Promise<void> {
     return this.#say(new Writer().byte(26));
   }

@@ -177,6 +177,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             calls.onDenied(denied);
         } else if (message instanceof ToProcess.Refused refused) {
             calls.onRefused(refused);
+        } else if (message instanceof ToProcess.HoldBack) {
+            calls.onHoldBack();
         } else if (message instanceof ToProcess.HotKey hint) {
             shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {

@@ -111,6 +111,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Asks the process to halve its attempts in flight, as the gateway lacks the time for all its work. It comes with each pulse while that lasts. */
+    record HoldBack() implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(62);
+        }
+    }
+
     /** Asks for a {@code Receipt} at once, as frames will soon have to wait for one. */
     record AskReceipt() implements ToProcess {
         @Override
@@ -367,6 +375,7 @@ public sealed interface ToProcess extends Message {
             case 27 -> new Fragment(in.readSlice());
             case 60 -> new PacketPart(in.readBoolean(), in.readSlice());
             case 61 -> new OutOfTouch(in.readList(ByteReader::readString));
+            case 62 -> new HoldBack();
             case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
             case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
             case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));

@@ -163,6 +163,7 @@ class WireVectorsTest {
         messages.put("fragment", new ToProcess.Fragment(entries));
         messages.put("packetPart", new ToProcess.PacketPart(true, Slice.of(new byte[] {18})));
         messages.put("outOfTouch", new ToProcess.OutOfTouch(List.of("127.0.0.1:7400")));
+        messages.put("holdBack", new ToProcess.HoldBack());
         messages.put("askReceipt", new ToProcess.AskReceipt());
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));
         messages.put("committed", new ToProcess.Committed(ID, 2, TIME));

@@ -1,5 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hawser.RefusalReason;
+import dev.hawser.kernel.runtime.Timer;
+import java.util.ArrayList;
+import dev.hawser.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.SharedMap;
@@ -11,14 +17,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway with one lane is short of processor time. */
 class BusyGatewayTest {
     private final Scenario story = new Scenario(Shapes.of(Shape.plain(1, 1, 1), 1, 500, StoreSettings.DEFAULT));
+    private final List<Outcome<?>> outcomes = new ArrayList<>();
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/busy-gateways-leave-views-behind.md", withExceptions = AssertionError.class)
     void processesThatFellBehindAreNotLeftThereWhileOthersAreCurrent() {
         List<SimulatedClient> current =
                 Stream.generate(story::connect).limit(20).toList();
@@ -41,6 +46,52 @@ class BusyGatewayTest {
         story.passMillis(40_000);
 
         assertThat(oldestSeconds(behind)).isLessThan(oldestSeconds(current) + 30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6000, 50", "3000, 20"})
+    void anOverloadWaitsInTheProcessesAndNoViewGoesStale(int lagMicros, int callEveryMillis) {
+        List<SimulatedClient> clients = Stream.generate(story::connect).limit(30).toList();
+        story.gateway().process().starve(lagMicros);
+        clients.forEach(client -> keepWriting(client, callEveryMillis));
+
+        for (int second = 0; second < 30; second++) {
+            story.passMillis(1_000);
+            assertThat(oldestSeconds(clients)).isLessThan(10);
+        }
+
+        assertThat(outcomes)
+                .hasSizeGreaterThan(10_000)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
+    }
+
+    @Test
+    void aCrushingOverloadLeavesNoViewBehindOnceItHasEnded() {
+        List<SimulatedClient> clients = Stream.generate(story::connect).limit(30).toList();
+        story.gateway().process().starve(6_000);
+        List<Timer> load = clients.stream().map(client -> keepWriting(client, 20)).toList();
+        story.passMillis(30_000);
+
+        load.forEach(Timer::cancel);
+        clients.forEach(client -> keepWriting(client, 1_000));
+        story.passMillis(10_000);
+        outcomes.clear();
+        story.passMillis(5_000);
+
+        assertThat(oldestSeconds(clients)).isZero();
+        assertThat(outcomes).isNotEmpty().allMatch(outcome -> outcome instanceof Outcome.Committed);
+    }
+
+    private Timer keepWriting(SimulatedClient client, int everyMillis) {
+        SharedMap<Integer, String> items = client.share("share0").map("items", Integer.class, String.class);
+        return client.loop().every(Micros.ofMillis(everyMillis), () -> {
+            int key = client.loop().random().nextInt(100_000);
+            var unused = client.hawser()
+                    .runAsync(tx -> items.put(tx, key, items.containsKey(tx, key) ? "again" : "x".repeat(200)))
+                    .thenAccept(outcomes::add);
+        });
     }
 
     private static long oldestSeconds(List<SimulatedClient> clients) {

@@ -48,7 +48,7 @@ final class FrameWriter {
         if (underWay != null && underWay.isBulky()) {
             postStep(underWay);
         } else {
-            writePart();
+            writeParts();
         }
     }
 
@@ -62,17 +62,21 @@ final class FrameWriter {
         underWay = null;
     }
 
-    private void writePart() {
+    private void writeParts() {
         Frame frame = underWay;
         if (frame == null) {
             return;
         }
-        if (frame.writePart(outlet)) {
-            underWay = null;
-            onWritten.accept(frame);
-        } else {
-            postStep(frame);
-        }
+        int partsLeft = outlet.partsPerPass();
+        do {
+            outlet.beginPart();
+            if (frame.writePart(outlet)) {
+                underWay = null;
+                onWritten.accept(frame);
+                return;
+            }
+        } while (--partsLeft > 0 && !frame.isBulky() && !outlet.isCongested());
+        postStep(frame);
     }
 
     /** Goes on with the frame in a later task, by when the link has the last part and can tell if it is congested. */
@@ -81,7 +85,7 @@ final class FrameWriter {
         Runnable step = () -> {
             stepPosted = false;
             if (!outlet.isCongested()) {
-                writePart();
+                writeParts();
             }
         };
         if (frame.isBulky()) {

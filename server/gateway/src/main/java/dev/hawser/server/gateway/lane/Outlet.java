@@ -112,8 +112,8 @@ public final class Outlet {
     }
 
     /** Has frames keep to a {@link SendWindow}. It must be called before anything is sent. */
-    public void paceByReceipts(Silence silence) {
-        window = new SendWindow(silence);
+    public void paceByReceipts(Silence silence, Lateness lateness) {
+        window = new SendWindow(silence, lateness);
     }
 
     /** From now on, the outlet sends nothing more once there is no room for the replies that the process has not read. */
@@ -140,6 +140,18 @@ public final class Outlet {
     /** Returns how much of a frame should go into one packet. */
     public int partBytes() {
         return window == null ? MAX_PART_BYTES : (int) Math.min(MAX_PART_BYTES, window.partBytes());
+    }
+
+    /** See {@link SendWindow#partsPerPass}. */
+    public int partsPerPass() {
+        return window == null ? 1 : window.partsPerPass();
+    }
+
+    /** Must be called before each part of a frame, so that two parts in one pass of the loop do not make one long packet. */
+    public void beginPart() {
+        if (pending != null && pending.size() >= partBytes()) {
+            flush();
+        }
     }
 
     public void drained() {

@@ -13,7 +13,7 @@ import java.util.Deque;
  * whenever it is asked. It is asked only while half of the window is in use, so a session that keeps up costs no extra packets.
  *
  * <p>The window follows the rate at which the link has just delivered. It at most doubles in a round trip, and falls only once
- * packets are seen to queue.
+ * packets are seen to queue. The time for which a receipt may have waited for a busy lane counts as part of the round trip, and not as a queue.
  */
 final class SendWindow {
     /** A session starts with this. It is a second of a link of 64 kbit/s, and doubles with each round trip on a fast one. */
@@ -31,16 +31,18 @@ final class SendWindow {
     /** A link is called slow once packets have queued on it for this long, while it went on delivering them. */
     private final long slowAfterMicros;
 
+    private final Lateness lateness;
     private final Deque<Packet> packets = new ArrayDeque<>();
     private long limitBytes = LEAST_BYTES;
     private long sent;
     private long received;
     private long askedThrough;
-    private long roundTripMicros = Long.MAX_VALUE;
+    private long roundTripMicros = Long.MAX_VALUE / 2;
     private long progressAtMicros;
     private long queuedForMicros;
 
-    SendWindow(Silence silence) {
+    SendWindow(Silence silence, Lateness lateness) {
+        this.lateness = lateness;
         allowedMicros = silence.tickMicros() * 3 / 2;
         slowAfterMicros = silence.microsOf(10);
     }
@@ -52,6 +54,11 @@ final class SendWindow {
 
     long partBytes() {
         return limitBytes / PARTS;
+    }
+
+    /** Returns how many parts should leave in one pass of the loop. One for each of a busy lane's long passes would never fill the window. */
+    int partsPerPass() {
+        return lateness.micros() > allowedMicros / (2 * PARTS) ? PARTS : 1;
     }
 
     /** Tells whether the link, or the process behind it, has for a while been carrying all that it can. */
@@ -89,7 +96,7 @@ final class SendWindow {
 
         // A receipt that comes with a probe may be late. So it proves a queue only by the oldest packet that it lacks.
         Packet oldest = packets.peek();
-        long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - roundTripMicros);
+        long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - receiptMicros());
         if (oldest != null && queueingMicros > allowedMicros) {
             limitBytes = Math.max(LEAST_BYTES, Math.min(limitBytes, limitAtRateSince(oldest, nowMicros)));
         } else if (arrived != null && wasHalfUsed) {
@@ -102,7 +109,12 @@ final class SendWindow {
 
     private long limitAtRateSince(Packet packet, long nowMicros) {
         double bytesPerMicro = (double) (received - packet.receivedBefore) / Math.max(1, nowMicros - packet.sentMicros);
-        return (long) (bytesPerMicro * (roundTripMicros + allowedMicros));
+        return (long) (bytesPerMicro * (receiptMicros() + allowedMicros));
+    }
+
+    /** Returns how long a receipt takes over an empty link. The lane can delay both the packet's leaving and the reading of its receipt. */
+    private long receiptMicros() {
+        return roundTripMicros + 2 * lateness.micros();
     }
 
     /** A gap between receipts counts only in part, or a process that was merely paused would seem to have a slow link. */

@@ -267,7 +267,7 @@ final class Connection implements Link.Listener {
         silenceMicros = 0;
         // A shortcut's frames are few and short, and others wait for each of them.
         if (hello.role() != Hello.Role.SHORTCUT) {
-            outlet.paceByReceipts(services.routes().silence());
+            outlet.paceByReceipts(services.routes().silence(), services.lateness());
         }
         // Without access control every process is the same admin, so an admin's sessions each count for themselves.
         Object holder = identity.isAdmin() ? this : identity.owner();

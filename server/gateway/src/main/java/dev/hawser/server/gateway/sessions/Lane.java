@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
@@ -47,6 +48,8 @@ public final class Lane {
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
     private static final int OLD_COPIES_TICKS = 2;
+    private static final int BEHIND_TICKS = 10;
+    private static final int BEHIND_ONE_IN = 10;
     private static final Problem TOO_SLOW = new Problem(
             Problem.Code.TRY_ELSEWHERE,
             "the link is too slow for how fast its shares change, and the gateway has no memory left to keep their old state for it");
@@ -92,8 +95,9 @@ public final class Lane {
         this.courier = new Courier(shared.paths, loop, shared.clock);
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
+        var lateness = new Lateness(loop, tickMicros);
         var rounds =
-                new TimeRounds(number, loop, courier, shared.clock, shared.catalog, paths.silence(), shared.meters);
+                new TimeRounds(number, loop, courier, shared.clock, shared.catalog, paths.silence(), lateness, shared.meters);
         var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,
@@ -104,6 +108,7 @@ public final class Lane {
                 routes,
                 rounds,
                 new Pacer(loop, shared.settings.beatMicros()),
+                lateness,
                 new Commits(
                         shared.settings, routes, rounds, shared.catalog, turns, counts, shared.memory, shared.meters),
                 turns,
@@ -227,6 +232,17 @@ public final class Lane {
         if (services.reception().isDraining()) {
             drain();
         }
+        services.lateness().onTick(this::areViewsBehind);
+    }
+
+    /** Tells whether more views are behind than a few slow links would explain. */
+    private boolean areViewsBehind() {
+        long behind = connections.values().stream()
+                .map(Connection::session)
+                .filter(session -> session != null
+                        && session.frames().lagMicros() > paths.silence().microsOf(BEHIND_TICKS))
+                .count();
+        return behind * BEHIND_ONE_IN > connections.size();
     }
 
     private void reviewOldCopies() {

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -34,6 +35,7 @@ record Services(
         Routes routes,
         TimeRounds rounds,
         Pacer pacer,
+        Lateness lateness,
         Commits commits,
         Turns turns,
         Resolver resolver,

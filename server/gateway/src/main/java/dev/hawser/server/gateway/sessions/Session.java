@@ -157,6 +157,9 @@ final class Session implements Caller {
         List<Integer> unavailable = frames.unavailableShares();
         lacksShares = !unavailable.isEmpty();
         send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), unavailable));
+        if (!shortcut && services.lateness().isOverworked()) {
+            send(new ToProcess.HoldBack());
+        }
     }
 
     /** Probes queue behind an upload that is large for its link. The process must learn that it is heard all the same. */
