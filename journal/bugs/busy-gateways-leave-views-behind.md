@@ -8,12 +8,13 @@ Reports: L6 K30. Harm: hang. State: fixed.
 The sessions that were current needed none of that, and their commits took the lane's time. Each process limits its own attempts, but the floors of a crowd add up to more than a gateway can serve.
 
 **Fix.** A lane measures how late it is (`Lateness`). That time counts as part of a receipt's round trip, a frame may fill its window in one long pass, bulky frames get about as much time as the lane's other work, and fewer time rounds overlap.
-That alone left views 20 to 50 s behind, since there is too little time for all. So a lane that is very late, or is late and has over a tenth of its views a second behind, sends `HoldBack` with each pulse. Both clients then halve their attempts in flight, and the rest wait in the process, where the usual rule refuses them.
+That alone left views 20 to 50 s behind, since there is too little time for all. So a lane that is very late, or is late and has over a tenth of its views a second behind, sends `HoldBack` with each pulse. Both clients then halve their attempts in flight, and the rest wait in the process, where the usual rule refuses them, as it does one that has under a third of its deadline left.
 Refusing at the gateway was tried first. In the simulation, the refusals then took all of the lane's time.
 Processes still wander after stalls. That costs capacity until referrals have brought them back, and no longer keeps the cluster from recovering.
 
-**Cost.** The clients' protocol has `HoldBack`. After the last one, a process needs up to 5 s to regain its full limit. On a busy lane, other work can wait up to 100 ms for bulky frames.
+**Cost.** The clients' protocol has `HoldBack`. After the last one, a process needs up to 7 s to regain its full limit. On a busy lane, other work can wait up to 100 ms for bulky frames.
 
-**Test.** The stories of `BusyGatewayTest`, which failed before the fix, and one in `overload.test.ts`. In the crushing story the load starts at once at twice what the lane can read, so sessions time out before the word reaches them, and only the recovery is demanded.
-REAL
+**Test.** The stories of `BusyGatewayTest`, which failed before the fix, and those on holding back in `OverloadTest` and `overload.test.ts`. In the crushing story the load starts at once at twice what the lane can read, so sessions time out before the word reaches them, and only the recovery is demanded.
+On real servers, the first reproduction was run with 9,000 calls a second for 60 s, old and new side by side, three times. The worst view was 58 s behind at the end of each old overload, and 0.2 to 4.2 s at the end of the new ones. With gateways frozen in turn as well, it was at most 15 s behind, and the cluster recovered within 20 s.
+Up to 1,900 calls a second ended as unknown in those runs, which led to the rule of the last third. On a machine so overloaded that the clients were starved too, views still fell over a minute behind.
 The run on 48 cores in [performance.md](../../docs/performance.md#half-the-servers) has not been repeated.

@@ -317,3 +317,22 @@ test('a process holds back while its gateway asks, loses no call by it, and spee
   expect(cluster.inProgress()).toBe(0);
   expect(cluster.count('committed')).toBe(cluster.outcomes.length);
 });
+
+test('a process that is held back refuses the calls that a slow gateway could not answer in time', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 1);
+  await cluster.gateway.holdBack();
+  await cluster.offer(5, 0.02, 0);
+
+  for (let answers = 0; answers < 6; answers++) {
+    for (let pulses = 0; pulses < 9; pulses++) {
+      await cluster.gateway.holdBack();
+      await cluster.offer(0, 0.24, 0);
+    }
+    await cluster.offer(0, 0.02);
+  }
+
+  expect(cluster.inProgress()).toBe(0);
+  expect(cluster.count('refused')).toBeGreaterThan(0);
+  expect(cluster.count('unknown')).toBe(0);
+});

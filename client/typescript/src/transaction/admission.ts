@@ -79,6 +79,11 @@ export class Admission {
     return pass;
   }
 
+  /** Whether the gateway has lately asked the process to hold back. */
+  get isHeldBack(): boolean {
+    return this.#limiter.isHeldBack;
+  }
+
   /** Takes the gateway's word that it lacks the time for all its work. */
   holdBack(): void {
     this.#limiter.holdBack(this.#load);

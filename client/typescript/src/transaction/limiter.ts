@@ -34,8 +34,15 @@ export class Limiter {
   constructor(private readonly forecast: WaitForecast) {}
 
   get limit(): number {
-    const { to, atMs } = this.#heldBack;
-    return Math.min(this.#limit, to * 2 ** Math.floor((performance.now() - atMs) / EASE_MS));
+    return Math.min(this.#limit, this.#ceiling);
+  }
+
+  get isHeldBack(): boolean {
+    return this.#ceiling < TUNING.mostInFlight;
+  }
+
+  get #ceiling(): number {
+    return this.#heldBack.to * 2 ** Math.floor((performance.now() - this.#heldBack.atMs) / EASE_MS);
   }
 
   /** What the process's own measurements give. A gateway that asks for less may be slow only for a moment. */

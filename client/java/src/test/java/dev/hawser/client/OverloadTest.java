@@ -58,6 +58,18 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
+    void aProcessThatIsHeldBackRefusesTheCallsThatASlowGatewayCouldNotAnswerInTime() {
+        run(1, () -> start(1));
+        distanceMillis = 2_200;
+        gateway.send(new ToProcess.HoldBack());
+        start(5);
+
+        run(12, () -> gateway.send(new ToProcess.HoldBack()));
+
+        assertThat(failed).hasSize(1).allMatch(OverloadTest::isOverloaded);
+    }
+
+    @Test
     void refusalsSayWhenToTryAgainAndStopWithTheOverloadAndOpensWorkThroughout() {
         run(2, () -> start(5));
         run(12, () -> start(20));

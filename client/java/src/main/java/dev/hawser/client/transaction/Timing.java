@@ -67,6 +67,11 @@ final class Timing {
         return hasAtMostMargins(hasNotWaited ? 0 : 1);
     }
 
+    /** A gateway that is behind can take seconds to answer, so the usual margin would leave many outcomes unknown. */
+    boolean isTooLateForABusyGateway() {
+        return deadlineMicros - calls.loop.nowMicros() < allowedMicros / 3;
+    }
+
     /** Tells whether no more than so many margins are left. */
     boolean hasAtMostMargins(int margins) {
         return calls.loop.nowMicros() >= deadlineMicros - (margins == 0 ? 0 : margins * marginMicros());
