@@ -1,22 +1,22 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hawser.RefusalReason;
-import dev.hawser.kernel.runtime.Timer;
-import java.util.ArrayList;
-import dev.hawser.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway with one lane is short of processor time. */
 class BusyGatewayTest {
@@ -51,7 +51,8 @@ class BusyGatewayTest {
     @ParameterizedTest
     @CsvSource({"6000, 50", "3000, 20"})
     void anOverloadWaitsInTheProcessesAndNoViewGoesStale(int lagMicros, int callEveryMillis) {
-        List<SimulatedClient> clients = Stream.generate(story::connect).limit(30).toList();
+        List<SimulatedClient> clients =
+                Stream.generate(story::connect).limit(30).toList();
         story.gateway().process().starve(lagMicros);
         clients.forEach(client -> keepWriting(client, callEveryMillis));
 
@@ -69,9 +70,11 @@ class BusyGatewayTest {
 
     @Test
     void aCrushingOverloadLeavesNoViewBehindOnceItHasEnded() {
-        List<SimulatedClient> clients = Stream.generate(story::connect).limit(30).toList();
+        List<SimulatedClient> clients =
+                Stream.generate(story::connect).limit(30).toList();
         story.gateway().process().starve(6_000);
-        List<Timer> load = clients.stream().map(client -> keepWriting(client, 20)).toList();
+        List<Timer> load =
+                clients.stream().map(client -> keepWriting(client, 20)).toList();
         story.passMillis(30_000);
 
         load.forEach(Timer::cancel);

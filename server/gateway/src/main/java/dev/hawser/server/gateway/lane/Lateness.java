@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.lane;
 
-import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.runtime.Loop;
+import java.util.function.BooleanSupplier;
 
 /** How long work waits before a lane gets round to it, as the lane's own tick shows. */
 public final class Lateness {

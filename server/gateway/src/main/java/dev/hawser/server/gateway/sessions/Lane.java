@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
@@ -20,6 +19,7 @@ import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.gateway.turns.SeniorReaders;
@@ -96,8 +96,8 @@ public final class Lane {
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
         var lateness = new Lateness(loop, tickMicros);
-        var rounds =
-                new TimeRounds(number, loop, courier, shared.clock, shared.catalog, paths.silence(), lateness, shared.meters);
+        var rounds = new TimeRounds(
+                number, loop, courier, shared.clock, shared.catalog, paths.silence(), lateness, shared.meters);
         var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -17,6 +16,7 @@ import dev.hawser.server.gateway.frames.Pacer;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
