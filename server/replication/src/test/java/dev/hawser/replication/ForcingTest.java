@@ -52,6 +52,25 @@ class ForcingTest {
     }
 
     @Test
+    void staleReplicasDoNotPassOverASoundOneThatIsSilentForTwoSeconds() {
+        var cluster = Cluster.of(3);
+        List<MemoryDisk> old =
+                List.of(cluster.node(1).disk().copy(), cluster.node(2).disk().copy());
+        cluster.commit(20);
+        cluster.runMillis(100);
+        cluster.network().isolate(3);
+        cluster.node(1).restartWith(old.get(0));
+        cluster.node(2).restartWith(old.get(1));
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+        cluster.runMillis(2_000);
+        cluster.network().heal();
+
+        cluster.commit(1);
+    }
+
+    @Test
     void emptyReplicasDoNotOutvoteASoundOneWhileAFifthIsDead() {
         for (int seed = 0; seed < 10; seed++) {
             var cluster = new Cluster(seed, 5, 5, 1, ReplicationSettings.tiny()).start();
@@ -113,6 +132,79 @@ class ForcingTest {
         }
     }
 
+    /** The two sound replicas have only lost each other for a moment, so they need no force. */
+    @Test
+    void suchALogThatWasCutOffDoesNotReplaceWhatItsGroupHasConfirmedSince() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        MemoryDisk old = cluster.node(3).disk().copy();
+        move(cluster, List.of(3, 4, 5));
+        cluster.node(1).crash();
+        cluster.node(2).crash();
+        cluster.network().drop(packet -> true);
+        cluster.node(3).restartWith(old);
+        cluster.runMillis(1_000);
+
+        cluster.node(3).replica().forceRejoin(cluster.node(3).replica().reach());
+        cluster.network().heal();
+        cluster.network().isolate(3);
+        cluster.runMillis(6_000);
+        cluster.commit(5);
+        cluster.network().heal();
+        cluster.runMillis(3_000);
+
+        cluster.commit(5);
+        List.of(3, 4, 5).forEach(cluster::awaitCaughtUp);
+    }
+
+    @Test
+    void suchALogStartsItsGroupThoughTheFirstLeaderFailsAtAnyMoment() {
+        for (int millis = 0; millis < 40; millis++) {
+            var cluster = new Cluster(millis, 7, 5, 1, ReplicationSettings.tiny()).start();
+            cluster.commit(10 * millis);
+            cluster.runMillis(200);
+            List<MemoryDisk> old =
+                    List.of(cluster.node(4).disk().copy(), cluster.node(5).disk().copy());
+            move(cluster, List.of(4, 5, 6));
+            cluster.nodes().forEach(Node::crash);
+            cluster.node(4).restartWith(old.get(0));
+            cluster.node(5).restartWith(old.get(1));
+            cluster.node(6).restartWith(new MemoryDisk());
+            cluster.runMillis(1_000);
+            cluster.force(4, 5, 6);
+            cluster.await("a vote", () -> cluster.node(6).status().leader() != 0);
+            cluster.runMillis(millis);
+
+            cluster.network().isolate(cluster.node(6).status().leader());
+            cluster.runMillis(2_000);
+            cluster.network().heal();
+
+            cluster.commit(5);
+            List.of(4, 5, 6).forEach(cluster::awaitCaughtUp);
+        }
+    }
+
+    @Test
+    void suchALogDoesNotPassOverASoundReplicaThatIsSilentForASecond() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        MemoryDisk old = cluster.node(3).disk().copy();
+        move(cluster, List.of(3, 4, 5));
+        cluster.commit(20);
+        cluster.runMillis(200);
+        cluster.nodes().forEach(Node::crash);
+        cluster.node(3).restartWith(old);
+        cluster.node(4).start();
+        cluster.node(5).restartWith(new MemoryDisk());
+        cluster.network().isolate(4);
+        cluster.runMillis(1_000);
+
+        cluster.force(3, 4, 5);
+        cluster.runMillis(1_000);
+        cluster.network().heal();
+
+        cluster.commit(1);
+        List.of(3, 4, 5).forEach(cluster::awaitCaughtUp);
+    }
+
     @Test
     void aSoleReplicaStartsFromALogThatNamesItsPredecessor() {
         var cluster = new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start();
@@ -171,6 +263,12 @@ class ForcingTest {
         cluster.runMillis(8_000);
 
         cluster.commit(1);
+    }
+
+    private static void move(Cluster cluster, List<Integer> voters) {
+        cluster.moveTo(0, voters);
+        cluster.setFloor(cluster.awaitLeader().replica().committed());
+        cluster.runMillis(200);
     }
 
     private static void startFromEmptyDisks(Cluster cluster, List<Integer> voters) {

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Force {
     private static final Logger LOG = LoggerFactory.getLogger(Force.class);
 
-    /** How many election timeouts a replica that lacks data waits for the others. One that does not waits for one. */
+    /** How many election timeouts a replica waits for the others if it lacks data, or has not heard from the best log. Otherwise it waits for one. */
     private static final int INCOMPLETE_TIMEOUTS = 10;
 
     /**
@@ -139,12 +139,13 @@ final class Force {
         others.forEach(server -> context.send(server, new Message.Inquiry()));
 
         boolean isEmpty = participant.last().equals(Position.START);
-        if (quietMicros < (lacksData || isEmpty ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
+        boolean missesALog = participant.last().max(bestSeen).isBefore(furthest.last());
+        if (quietMicros < (lacksData || isEmpty || missesALog ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
             return List.of();
         }
         context.force(furthest);
         if (!isEmpty && areVotersGone(participant) && !participant.last().isBefore(bestSeen)) {
-            replaceVoters(participant);
+            assumeVoters(participant);
         }
         // The replica keeps the order until the directory, which may be stopped too, has said who should vote.
         ordered = wanted.isEmpty();
@@ -155,20 +156,21 @@ final class Force {
                 : List.of();
     }
 
-    /** The directory's word on the holders counts only against a log that is older than its floor, as it may be the older one itself. */
+    /** The directory's word on the holders counts only if its floor is beyond the logs, as it may be the older one itself. */
     private boolean areVotersGone(Participant participant) {
         List<Integer> voters = participant.voters();
         return participant.last().isBefore(floor)
+                && !floor.isBefore(furthest.last())
                 && holders.contains(context.self)
                 && 2 * voters.stream().filter(holders::contains).count() <= voters.size();
     }
 
     /** Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter in common. */
-    private void replaceVoters(Participant participant) {
+    private void assumeVoters(Participant participant) {
         Set<Integer> voters = new TreeSet<>(wanted);
         voters.add(context.self);
         LOG.warn(
                 "Most voters in the best log of group {} are gone. It goes on with servers {}.", context.group, voters);
-        participant.replaceVoters(List.copyOf(voters), context.loop.random().nextInt(SKIPPED_TERMS, 2 * SKIPPED_TERMS));
+        participant.assumeVoters(List.copyOf(voters));
     }
 }
