@@ -41,10 +41,11 @@ public interface Replica {
     /**
      * An operator's order to vote again without the proof that nothing was lost. It can lose confirmed commits.
      *
-     * @param furthest the furthest {@link #reach} of the running replicas, as they reported it before the order was given. A run of this
+     * @param surveyed the furthest {@link #reach} of the running replicas, as they reported it before the order was given. A run of this
      *     server that is admitted beyond that replaces this one, and no run counts here that one of those logs has replaced.
+     * @param floor how far the directory knew the log to be committed. The order lowers that only as far as the best surveyed log needs.
      */
-    void forceRejoin(Reach furthest);
+    void forceRejoin(Reach surveyed, Position floor);
 
     /**
      * Says that the leader of this term lacks commits which the group had confirmed. All replicas then count as incomplete, and keep their

@@ -2,11 +2,14 @@ package dev.hawser.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
 class ForcingTest {
@@ -144,7 +147,7 @@ class ForcingTest {
         cluster.node(3).restartWith(old);
         cluster.runMillis(1_000);
 
-        cluster.node(3).replica().forceRejoin(cluster.node(3).replica().reach());
+        cluster.node(3).replica().forceRejoin(cluster.node(3).replica().reach(), Position.START);
         cluster.network().heal();
         cluster.network().isolate(3);
         cluster.runMillis(6_000);
@@ -262,6 +265,26 @@ class ForcingTest {
         cluster.force(0, cluster.nodes().subList(3, 6));
         cluster.runMillis(8_000);
 
+        cluster.commit(1);
+    }
+
+    /** Without a log they take themselves for the voters, and need nobody else for an election. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void norDoFoundersToWhichTheGroupIsMovingBack(int replicas) {
+        var cluster = new Cluster(1, 2 * replicas, replicas, 1, ReplicationSettings.tiny()).start();
+        List<Node> holders = cluster.nodes().subList(replicas, 2 * replicas);
+        move(cluster, holders.stream().map(Node::id).toList());
+        cluster.commit(20);
+        cluster.runMillis(200);
+        cluster.nodes().subList(0, replicas).forEach(node -> node.discardAndStartAfresh(0));
+        holders.forEach(node -> node.restartWith(node.disk().copyOfFiles()));
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+        cluster.runMillis(6_000);
+
+        cluster.moveTo(0, cluster.founders(0));
         cluster.commit(1);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.ReplicaStatus.Role;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
@@ -313,8 +314,8 @@ class LostFilesTest {
             cluster.network().heal();
             cluster.runMillis(100);
             cluster.history(0).giveUpAfter(kept);
-            cutOff.replica().forceRejoin(cutOff.replica().reach());
-            wiped.replica().forceRejoin(cutOff.replica().reach());
+            cutOff.replica().forceRejoin(cutOff.replica().reach(), Position.START);
+            wiped.replica().forceRejoin(cutOff.replica().reach(), Position.START);
             cluster.commit(20);
 
             absent.start();

@@ -43,6 +43,11 @@ class StormTest {
         runSeeds(seed -> new Storm(seed).withForcesBesideTwins());
     }
 
+    @Test
+    void soItIsUnderAFewKindsOfFault() {
+        runSeeds(seed -> new Storm(seed).focused().withForcesBesideTwins());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.replication.log.Position;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.log.Reach;
@@ -10,20 +11,22 @@ import dev.hawser.replication.log.Reach;
  *
  * @param id changes when the replica restarts, hears a leader, or is forced
  * @param reportedAtMicros by that replica's own clock
- * @param furthest in a report, how far the replica's log reaches. In an order, the furthest that any log of the group was known to reach
+ * @param furthest in a report, how far the replica's log reaches. In an order, the furthest that any surveyed log reached
+ * @param floor in an order, the group's floor in the gateway's directory. A replica may be unable to read that
  */
-public record Outage(int server, int group, long id, long reportedAtMicros, Reach furthest) {
+public record Outage(int server, int group, long id, long reportedAtMicros, Reach furthest, Position floor) {
 
-    public Outage reaching(Reach further) {
-        return new Outage(server, group, id, reportedAtMicros, further);
+    public Outage reaching(Reach further, Position groupsFloor) {
+        return new Outage(server, group, id, reportedAtMicros, further, groupsFloor);
     }
 
     public void write(ByteWriter out) {
         out.writeVarint(server).writeVarint(group).writeLong(id).writeLong(reportedAtMicros);
         furthest.write(out);
+        floor.write(out);
     }
 
     public static Outage read(ByteReader in) {
-        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong(), Reach.read(in));
+        return new Outage(in.readInt(), in.readInt(), in.readLong(), in.readLong(), Reach.read(in), Position.read(in));
     }
 }

@@ -1,7 +1,6 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Reach;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
@@ -74,8 +73,8 @@ final class SurveyedGroup {
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
         Reach furthest =
-                reported.stream().map(Outage::furthest).reduce(new Reach(entry.floor(), Admissions.NONE), Reach::max);
-        return reported.stream().map(outage -> outage.reaching(furthest)).toList();
+                reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
+        return reported.stream().map(outage -> outage.reaching(furthest, entry.floor())).toList();
     }
 
     boolean isMajorityRunning() {

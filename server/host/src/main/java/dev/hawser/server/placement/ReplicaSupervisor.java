@@ -80,7 +80,7 @@ final class ReplicaSupervisor {
     }
 
     ReplicaReport report(long overdueIndex) {
-        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.reach());
+        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.reach(), Position.START);
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 
@@ -110,7 +110,7 @@ final class ReplicaSupervisor {
         LOG.warn("An operator forces this server's replica of group {} to vote", group);
         outageId++;
         service.onForced();
-        replica.forceRejoin(meant.furthest());
+        replica.forceRejoin(meant.furthest(), meant.floor());
     }
 
     /** Hears that this server has never run the replica before. If not all the founders turn up, a majority of such runs starts the group. */

@@ -59,8 +59,8 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
-            public void forceRejoin(Reach furthest) {
-                replica.forceRejoin(furthest);
+            public void forceRejoin(Reach surveyed, Position floor) {
+                replica.forceRejoin(surveyed, floor);
             }
 
             @Override

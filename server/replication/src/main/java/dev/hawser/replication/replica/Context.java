@@ -38,6 +38,7 @@ final class Context {
     private @Nullable Position directorysFloor;
     private @Nullable Fork fork;
     private boolean acceptsLoss;
+    private Position leastAccepted = Position.START;
     private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
@@ -186,9 +187,14 @@ final class Context {
         }
     }
 
-    /** Stops holding the data that was dropped against this replica. It still waits for all the other voters. */
-    void acceptLoss() {
+    /**
+     * Stops holding the data that was dropped against this replica. It still waits for all the other voters.
+     *
+     * @param least where a log must still reach. A shorter one may name former voters, who would not ask those with the best log
+     */
+    void acceptLoss(Position least) {
         acceptsLoss = true;
+        leastAccepted = least;
         log.lowerFloor(Position.START);
         if (log.isIncomplete()) {
             log.markComplete(() -> {});
@@ -197,6 +203,11 @@ final class Context {
 
     boolean acceptsLoss() {
         return acceptsLoss;
+    }
+
+    /** Tells whether a log that ends there would lose more than the operator's order must. */
+    boolean losesTooMuch(Position last) {
+        return acceptsLoss && last.isBefore(leastAccepted);
     }
 
     void noteFoundedAnew() {

@@ -48,7 +48,7 @@ final class Election {
     }
 
     private boolean mayBack(Position last) {
-        if (context.fork() != null) {
+        if (context.fork() != null || context.losesTooMuch(last)) {
             return false;
         }
         if (context.isForced() && last.isBefore(bestRival())) {

@@ -40,7 +40,8 @@ final class Force {
     private boolean ordered;
     private boolean lacksData;
     private long quietSinceMicros;
-    private Reach furthest = Reach.NONE;
+    private Reach surveyed = Reach.NONE;
+    private Position surveyedFloor = Position.START;
 
     /** The end of the best log of which another replica has told since the order. */
     private Position bestSeen = Position.START;
@@ -65,8 +66,9 @@ final class Force {
     }
 
     /** Takes the order. Repeating it makes the wait neither shorter nor longer. */
-    void order(Reach furthest) {
-        this.furthest = furthest;
+    void order(Reach surveyed, Position surveyedFloor) {
+        this.surveyed = surveyed;
+        this.surveyedFloor = surveyedFloor;
         if (!ordered) {
             ordered = true;
             lacksData = false;
@@ -128,23 +130,24 @@ final class Force {
             return List.of();
         }
         lacksData |= context.log.isIncomplete();
+        var furthest = new Reach(surveyed.last().max(surveyedFloor), surveyed.admissions());
         if (!context.acceptsLoss()) {
             passed.clear();
             skipTerms(participant, furthest.last().term());
         }
-        context.acceptLoss();
+        context.acceptLoss(surveyed.last().min(surveyedFloor));
         Set<Integer> others = new TreeSet<>(holders);
         others.addAll(participant.voters());
         others.remove(context.self);
         others.forEach(server -> context.send(server, new Message.Inquiry()));
 
         boolean isEmpty = participant.last().equals(Position.START);
-        boolean missesALog = participant.last().max(bestSeen).isBefore(furthest.last());
+        boolean missesALog = participant.last().max(bestSeen).isBefore(surveyed.last());
         if (quietMicros < (lacksData || isEmpty || missesALog ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
             return List.of();
         }
         context.force(furthest);
-        if (!isEmpty && areVotersGone(participant) && !participant.last().isBefore(bestSeen)) {
+        if (!isEmpty && areVotersGone(participant) && !participant.last().isBefore(bestSeen.max(surveyed.last()))) {
             assumeVoters(participant);
         }
         // The replica keeps the order until the directory, which may be stopped too, has said who should vote.
@@ -156,11 +159,10 @@ final class Force {
                 : List.of();
     }
 
-    /** The directory's word on the holders counts only if its floor is beyond the logs, as it may be the older one itself. */
+    /** The directory's word on the holders counts only against a log that is older than its floor, as it may be the older one itself. */
     private boolean areVotersGone(Participant participant) {
         List<Integer> voters = participant.voters();
         return participant.last().isBefore(floor)
-                && !floor.isBefore(furthest.last())
                 && holders.contains(context.self)
                 && 2 * voters.stream().filter(holders::contains).count() <= voters.size();
     }

@@ -176,7 +176,7 @@ public final class Cluster {
                 .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
                 .map(node -> node.replica(group).reach())
                 .reduce(Reach.NONE, Reach::max);
-        ordered.forEach(node -> node.replica(group).forceRejoin(furthest));
+        ordered.forEach(node -> node.replica(group).forceRejoin(furthest, floor(group)));
     }
 
     public void force(int... servers) {

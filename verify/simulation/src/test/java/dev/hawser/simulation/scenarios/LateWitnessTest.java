@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.replication.Replica;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
@@ -53,6 +54,21 @@ class LateWitnessTest {
             passSeconds(3);
         }
         restartStores();
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    /** A force skips as many terms. */
+    @Test
+    void itDoesSoAfterAThousandElections() {
+        cluster = start(1);
+        loseACommitTo(copyDisks());
+        SimulatedServer store = cluster.server(1);
+        for (int election = 0; election < Replica.TELLING_TERMS; election++) {
+            store.cutPower();
+            store.start();
+            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5))).isTrue();
+        }
 
         assertTheWitnessStopsTheFork();
     }

@@ -25,7 +25,7 @@ final class NotingReplica implements Replica {
     public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {}
 
     @Override
-    public void forceRejoin(Reach furthest) {}
+    public void forceRejoin(Reach surveyed, Position floor) {}
 
     @Override
     public void stopFork(int term) {}
