@@ -13,4 +13,4 @@ Reports: none. Harm: lost data. State: fixed.
 **Test.** `ForkedDirectoryTest.aForceCountsThoughAllReplicasRestartBeforeItIsLogged`, which failed before the fix.
 
 The bounds on the lists of eras were tried as well, and needed no fix. A group takes no bookmark from a forgotten era on trust (`ErasTest`). A copy of the directory that is older than all 1,024 eras is replaced whole, and its process is closed (`ForkedDirectoryTest.aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon`).
-Such a copy [no longer stops a fork](former-voters-revive-a-group.md).
+Such a copy [no longer stops a fork of the directory](former-voters-revive-a-group.md), but its server still stops a data group that has lost commits.

@@ -30,8 +30,11 @@ Admissions are compared by term and then by index, as a force uses indexes again
 
 A new storm, which goes on forcing while a server runs twice, then found two more ways in. A forced replica that had never heard of the stand-in voted for the old run, so the order now also carries the admissions of the surveyed logs (`Reach`).
 And an entry that was only beginning to admit a rejoining run made it count, once an old order had forced it. Only a run that is forced already is now covered by such an entry. Each has a story in `TwinTest` that failed before, and 6,000 seeds of that storm pass.
-It leaves out the focused storms, which also force empty replicas that have left the group, as no operator can.
 
 That person also suspected that two forced histories can lie within 1,000 terms of each other. They could, and the later one could even have the lower terms, if no replica had kept the first one's log.
 A leader now raises the directory's floor after a force, and an order goes on beyond the floor (`ForcingTest.eachForceGoesOnFarBeyondTheLastThoughNoLogIsLeft`, which failed before).
 That leaves a second force that loses every log of the group before the first one's floor has reached a directory that survives. A force also accepts the loss of what no surveyed replica knows, which may be that a run has been replaced. And an operator who forces a run while another run of that server is admitted has made both count.
+
+**Review.** A fourth person ran the focused storms with forces, which had been left out. Their failures were [a bug of its own](a-force-passes-over-the-best-log.md), and they now run too.
+The cases that are left all need a force on one side of a split, while the stand-in and a majority serve on the other. The forced replicas then hold the same bytes, and get the same messages, as if the other side had burnt, and there a force must start the group.
+So no rule can refuse it. It is what the operator asserts with the order, and the operators' guide now says to make sure of it first. Without a force these cases do not arise.

@@ -10,7 +10,7 @@ Reports: P10. Harm: lost data. State: partly fixed.
 
 A store that has run on out of reach may have written as many flushes as it had lost. So every server also [remembers how far each group has committed](old-copies-start-a-stopped-group.md), which no later write makes up for, and the group stops at the first contact.
 
-**What is left, and is given up.** While no server that remembers more is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms, and the last second before a crash of their own, and a group that has had 1,000 elections since passes for forced.
+**What is left, and is given up.** While no server that remembers more is in reach, no fix is possible, as the start cannot be told from one after a loss of power. Witnesses also miss the last 100 ms, and the last second before a crash of their own, and a group that has had 16,384 elections since can no longer tell.
 
 **Cost.** Three new messages between servers, and a small file that every server replaces once a second. With one replica, a start waits a second if a server is down, and a folder that was copied needs `force-rejoin`.
 

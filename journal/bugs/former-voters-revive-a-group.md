@@ -15,7 +15,7 @@ Group 0 goes by the newest directory that has been heard. Noticing copied folder
 The three servers hold the same bytes in both, and can get only each other's messages, so they act alike. The second cluster has lost nothing and must serve, so the first serves too. Only one of its present voters has lost a disk.
 We checked this argument, and it holds for any rule that sees only the folders and the messages. It takes something from outside: a counter that cannot be rolled back, or an operator's consent at every cold start.
 The first contact with a newer server stops the fork, and destroys nothing: [the whole servers](two-histories-of-the-directory-mix.md) if the directory has lost a version, and otherwise [each group that has lost a commit](old-copies-start-a-stopped-group.md).
-`ForkedDirectoryTest.aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing` and `LateWitnessTest` hold that. A fork that has had about 1,000 elections by then is no longer told from a forced history.
+`ForkedDirectoryTest.aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing` and `LateWitnessTest` hold that. The directory notices it only within 1,024 elections, and a data group within 16,384.
 A sole voter whose own volume is rolled back, with no server in reach that knows better, is the same case, also just after it was replaced and before the directory has heard so.
 
 **For users.** If the servers that held the directory at some earlier time start with no newer server in reach, and each was rolled back to a snapshot of that time or has been down since, apart from fewer than half that start empty, they serve the old state as if they had only lost power, until they meet a newer server.

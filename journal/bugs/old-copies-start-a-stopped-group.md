@@ -15,13 +15,19 @@ So every server remembers how far each data group's leader has committed, as a b
 They keep their files, and stay stopped through restarts, until a force. The directory [has its own rule](two-histories-of-the-directory-mix.md).
 
 **What is left, and is given up.** Until it meets such a server the group serves, and if there is none it serves for ever. No rule can tell that start from one after a loss of power, as shown above. It would take a counter outside the volumes, or an operator's consent at every cold start.
-A witness also lacks the last 100 ms, and the last second before a crash of its own. A group that has had 1,000 elections before the contact passes for forced. Group 0 is stopped only if it has lost a version, and not for lost fences alone.
+A witness also lacks the last 100 ms, and the last second before a crash of its own. A group that has had 16,384 elections before the contact has forgotten the era, and cannot tell. Any bounded memory has such a limit. Group 0 is stopped only if it has lost a version, and not for lost fences alone.
 
 **Cost.** After most of a group's folders were copied at once, it needs `force-rejoin`, even if the copies are current. That loses nothing. Each store sends every other server ten small messages a second, and a cold start takes up to a second longer if a server is down. The late check adds two fields to a leader's announcement, two messages for each server after each election, one message between replicas, and a list to the file `witness`.
 
-**Test.** `LostFilesTest.oldCopiesOfMostFoldersStopTheGroup`, `anOldCopyIsNoticedThoughItWasWrittenOverThePresentFiles` and `DataFolderTest.copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing`, which failed before the fix. So did five cases of `LateWitnessTest`, before the late check. Two more hold that one old volume, and a witness that slept through a force, stop nothing. `LostFilesTest.oldSnapshotsOfAllVolumesStopTheGroup` and `oneOldSnapshotAndOneEmptyDiskStopTheGroup` are expected to fail.
+**Test.** `LostFilesTest.oldCopiesOfMostFoldersStopTheGroup`, `anOldCopyIsNoticedThoughItWasWrittenOverThePresentFiles` and `DataFolderTest.copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing`, which failed before the fix. So did five cases of `LateWitnessTest`, before the late check. Two more hold that one old volume, and a witness that slept through a force, stop nothing. `LostFilesTest.oldSnapshotsOfAllVolumesStopTheGroup` and `oneOldSnapshotAndOneEmptyDiskStopTheGroup` are expected to fail, as is `LateWitnessTest.itDoesSoThoughThePowerFailsBeforeTheWitnessHasSavedAnything`.
 
-**For users.** If every replica that held a commit loses it, some by a volume that is rolled back to a snapshot (or a folder that is copied back on a file system without times of birth) and fewer than half of the group by an empty or damaged disk, and no server that remembers later writes is in reach at the start, the group can start without that commit, and serves until it meets such a server.
+**For users.** If every replica that held a commit loses it, some by a volume that is rolled back to a snapshot (or a folder that is copied back on a file system without times of birth) and fewer than half of the group by an empty or damaged disk, and no server that remembers later writes is in reach at the start, the group can start without that commit, and serves until it meets such a server, which may lack the last second before the loss and must come within 16,384 elections.
 
 **Review.** A second person found the argument sound only for snapshots of all volumes, and built the witnesses for three replicas too (`DataFolderTest.snapshotsOfMostVolumesStopTheGroupIfAServerThatLacksTheCommitsRemembersMore`, which failed before). The false alarm that had stood against that is gone, as a store ignores what was heard before its present log began (`aServerThatSleptThroughTheReplacementOfDisksRaisesNoAlarm`, which fails without that rule). JDK 17 and 25 give the same time of birth on ext4. No other file system was tried.
 `LostHistoryTest` rolls back all stores under running gateways, which would now object. It keeps them out of reach until the elections are over, and loses their later questions, so it still tests a loss that no store has noticed, with the same assertions.
+
+**Review.** A third person broke the late check twice. A fork that had had 1,000 elections passed for forced, so a group's log now notes the term of its last force (`LateWitnessTest.itDoesSoAfterAThousandElections`).
+And a witness forgot all groups when its directory was replaced, so a force of group 0 alone excused what the others had lost (`ForkedDirectoryTest.aForceOfTheDirectoryDoesNotExcuseWhatAnotherGroupHasLost`). Both stories failed before.
+A witness now tells a group from a lost one with its number by the era in which the directory added it (`aGroupIsNotHeldToTheCommitsOfALostOneWithItsNumber`). That changed a store's command that begins an era, its checkpoint, the directory's entry for a group, and the file `witness`.
+A witness that loses power before it has saved the news holds the same bytes as if the commit had never been made. Only a write by a witness within every commit would mend that, and its volume could be rolled back too.
+One false stop is left, by reading: a second force that loses every log before the first has raised the floor may go on in lower terms. The witnesses then stop the group, and it needs another force.

@@ -1,5 +1,7 @@
 package dev.hawser.server;
 
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -18,10 +20,21 @@ import java.util.Map;
 final class SeenCommits {
     private final Control control;
     private final Courier courier;
-    private final Map<Integer, Progress> byGroup;
+    private final Map<Integer, Seen> byGroup;
+
+    /** @param addedIn tells the group from one that has its number in another history of the directory */
+    record Seen(long addedIn, Progress progress) {
+        void write(ByteWriter out) {
+            progress.write(out.writeLong(addedIn));
+        }
+
+        static Seen read(ByteReader in) {
+            return new Seen(in.readLong(), Progress.read(in));
+        }
+    }
 
     /** Takes the map that {@link Witnesses} saves. */
-    SeenCommits(Control control, Courier courier, Map<Integer, Progress> byGroup) {
+    SeenCommits(Control control, Courier courier, Map<Integer, Seen> byGroup) {
         this.control = control;
         this.courier = courier;
         this.byGroup = byGroup;
@@ -34,10 +47,12 @@ final class SeenCommits {
             return;
         }
         var announced = new Progress(leading.term(), new Bookmark(group, leading.era(), leading.index()));
-        Progress seen = byGroup.get(group);
+        long addedIn = directory.layout().group(group).addedIn();
+        Seen known = byGroup.get(group);
+        Progress seen = known == null || known.addedIn() != addedIn ? null : known.progress();
         if (seen == null
                 || (seen.term() == announced.term() && announced.bookmark().covers(seen.bookmark()))) {
-            byGroup.put(group, announced);
+            byGroup.put(group, new Seen(addedIn, announced));
         } else if (seen.term() != announced.term() || !seen.bookmark().covers(announced.bookmark())) {
             courier.send(
                     new Mailbox(leader, Mailbox.Kind.GROUP, group),
@@ -46,11 +61,6 @@ final class SeenCommits {
     }
 
     void onKept(ToServer.Kept kept) {
-        byGroup.replace(kept.asked().bookmark().group(), kept.asked(), kept.present());
-    }
-
-    /** In another history of the directory, a group's number may stand for another group. */
-    void forget() {
-        byGroup.clear();
+        byGroup.computeIfPresent(kept.asked().bookmark().group(), (group, known) -> known.progress().equals(kept.asked()) ? new Seen(known.addedIn(), kept.present()) : known);
     }
 }

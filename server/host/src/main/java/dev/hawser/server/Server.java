@@ -182,7 +182,6 @@ public final class Server {
                 : null;
         shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
         copy.onReplaced(this::restartGateway);
-        copy.onReplaced(witnesses.seenCommits()::forget);
         // A replica may be in the middle of applying the version that has shown the fork.
         copy.onFork(() -> loop.execute(this::stopServing));
     }

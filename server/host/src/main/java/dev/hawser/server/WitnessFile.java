@@ -1,10 +1,10 @@
 package dev.hawser.server;
 
+import dev.hawser.server.SeenCommits.Seen;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
-import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToServer.Flushed;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,7 +34,7 @@ final class WitnessFile {
     private final AtomicBoolean saving = new AtomicBoolean();
 
     /** @param trustedAt a cluster time by which every earlier loss on this server's own disk had been noticed */
-    record Memory(long trustedAt, Map<Integer, Flushed> heardByStore, Map<Integer, Progress> seenByGroup) {}
+    record Memory(long trustedAt, Map<Integer, Flushed> heardByStore, Map<Integer, Seen> seenByGroup) {}
 
     WitnessFile(Disk disk, Loop diskLoop) {
         this.disk = disk;
@@ -49,7 +49,7 @@ final class WitnessFile {
     /** It blocks. */
     Memory load() throws IOException {
         Map<Integer, Flushed> heard = new TreeMap<>();
-        Map<Integer, Progress> seen = new TreeMap<>();
+        Map<Integer, Seen> seen = new TreeMap<>();
         if (!exists()) {
             return new Memory(0, heard, seen);
         }
@@ -63,8 +63,8 @@ final class WitnessFile {
         }
         var in = new ByteReader(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
         long trustedAt = in.readVarint();
-        in.readList(Progress::read)
-                .forEach(progress -> seen.put(progress.bookmark().group(), progress));
+        in.readList(Seen::read)
+                .forEach(group -> seen.put(group.progress().bookmark().group(), group));
         while (in.hasMore()) {
             heard.put(in.readInt(), Flushed.readFields(in));
         }
@@ -77,7 +77,7 @@ final class WitnessFile {
             return;
         }
         var out = new ByteWriter().writeVarint(memory.trustedAt());
-        out.writeList(List.copyOf(memory.seenByGroup().values()), Progress::write);
+        out.writeList(List.copyOf(memory.seenByGroup().values()), Seen::write);
         memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
         ByteBuffer bytes =
                 ByteBuffer.allocate(Integer.BYTES + out.size()).putInt(0).put(out.toArray());

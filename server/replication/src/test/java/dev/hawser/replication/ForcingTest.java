@@ -135,7 +135,7 @@ class ForcingTest {
         }
     }
 
-    /** The two sound replicas have only lost each other for a moment, so they need no force. */
+    /** The survey has missed the two sound replicas. They have only lost each other for a moment, so they need no force. */
     @Test
     void suchALogThatWasCutOffDoesNotReplaceWhatItsGroupHasConfirmedSince() {
         var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();

@@ -234,7 +234,8 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             int count = state.layout().groupCount();
             Refusal.unless(groups >= count, "the cluster has %d groups, and groups cannot be removed", count);
-            return state.with(state.layout().growTo(groups, state.fencedThrough()));
+            long era = state.directory().history().bookmark().era();
+            return state.with(state.layout().growTo(groups, state.fencedThrough(), era));
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  *
  * @param founders the first voters, starting with the one that should win the first election
  * @param bornAfter an id born up to this time commits here only with the vote of group 1, as it may have been resolved before the group existed
+ * @param addedIn the era of the directory in which it was added, or 0. It tells the group from one that has its number in another history
  * @param floor how far its log was committed when its voters last settled. A replica that has restarted backs no shorter log, or it
  *     could help a server that was away for long to revive the group with the voters that it once had
  * @param move counts the changes of {@code wanted}
@@ -26,6 +27,7 @@ public record GroupEntry(
         int number,
         List<Integer> founders,
         long bornAfter,
+        long addedIn,
         Position floor,
         int preferredLeader,
         int move,
@@ -34,12 +36,12 @@ public record GroupEntry(
         List<Integer> leaving,
         List<Integer> unstarted) {
 
-    static GroupEntry founded(int number, List<Integer> founders, long bornAfter, boolean isAdded) {
+    static GroupEntry founded(int number, List<Integer> founders, long bornAfter, long addedIn, boolean isAdded) {
         List<Integer> sorted = founders.stream().sorted().toList();
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter,
+                bornAfter, addedIn,
                 Position.START,
                 founders.get(0),
                 0,
@@ -60,7 +62,7 @@ public record GroupEntry(
     }
 
     GroupEntry preferring(int leader) {
-        return new GroupEntry(number, founders, bornAfter, floor, leader, move, wanted, holders, leaving, unstarted);
+        return new GroupEntry(number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted);
     }
 
     GroupEntry replacing(int from, int to) {
@@ -68,7 +70,7 @@ public record GroupEntry(
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter,
+                bornAfter, addedIn,
                 floor,
                 preferredLeader,
                 move + 1,
@@ -83,7 +85,7 @@ public record GroupEntry(
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter,
+                bornAfter, addedIn,
                 reached,
                 preferredLeader,
                 move,
@@ -96,17 +98,17 @@ public record GroupEntry(
     GroupEntry startedBy(List<Integer> servers) {
         List<Integer> others = without(unstarted, servers);
         return new GroupEntry(
-                number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, leaving, others);
+                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, others);
     }
 
     GroupEntry releasedBy(int server) {
         List<Integer> stillLeaving = without(leaving, List.of(server));
         return new GroupEntry(
-                number, founders, bornAfter, floor, preferredLeader, move, wanted, holders, stillLeaving, unstarted);
+                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, stillLeaving, unstarted);
     }
 
     void write(ByteWriter out) {
-        floor.write(out.writeVarint(number).writeInts(founders).writeVarint(bornAfter));
+        floor.write(out.writeVarint(number).writeInts(founders).writeVarint(bornAfter).writeLong(addedIn));
         out.writeVarint(preferredLeader).writeVarint(move);
         out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted);
     }
@@ -116,6 +118,7 @@ public record GroupEntry(
                 in.readInt(),
                 in.readList(ByteReader::readInt),
                 in.readVarint(),
+ in.readLong(),
                 Position.read(in),
                 in.readInt(),
                 in.readInt(),

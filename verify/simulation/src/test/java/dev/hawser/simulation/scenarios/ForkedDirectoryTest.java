@@ -105,6 +105,52 @@ class ForkedDirectoryTest {
     }
 
     @Test
+    void aForceOfTheDirectoryDoesNotExcuseWhatAnotherGroupHasLost() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        put(gateway, "public", "notice");
+        passSeconds(2);
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT);
+        putBack(List.of(1, 2, 3, other.id()), copies);
+        admin(other, "force-rejoin", Order.forGroup(0));
+        mend.run();
+        passSeconds(7);
+
+        gateway.start();
+        passSeconds(3);
+
+        assertThat(status(gateway).problems()).anyMatch(problem -> problem.contains("stays stopped"));
+    }
+
+    /** The gateway loses power just after it has taken the forced directory. */
+    @Test
+    void aGroupIsNotHeldToTheCommitsOfALostOneWithItsNumber() {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        int groups = cluster.shape().groups();
+        admin(gateway, "grow", Order.forGroups(groups + 1));
+        put(gateway, "public", "notice");
+        passSeconds(5);
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        putBack(List.of(2, 3, other.id()), copies);
+        force(other);
+        putBack(List.of(1), copies);
+        gateway.start();
+        assertThat(cluster.timeline().runUntil(() -> gateway.isReady() && gateway.catalog().share("public") == null, Micros.ofSeconds(5))).isTrue();
+        cluster.timeline().runFor(Micros.ofMillis(100));
+        gateway.cutPower();
+        gateway.start();
+
+        admin(other, "grow", Order.forGroups(groups + 1));
+        passSeconds(10);
+
+        assertThat(status(gateway).groups()).hasSize(groups + 2).allMatch(group -> group.leader() != 0);
+    }
+
+    @Test
     void aStoreThatWasLeftBehindByAForceStopsAlone() {
         SimulatedServer gateway = cluster.gateways().get(0);
         List<SimulatedDisk> copies = copyDisks(cluster.servers());
@@ -213,6 +259,9 @@ class ForkedDirectoryTest {
         gateway.start();
         old.process().resume();
         passSeconds(5);
+        // The data group remembers more eras.
+        assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("group 1 stays stopped"));
+        force(gateway);
 
         assertThat(gateway.catalog().share("public")).isNull();
         assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");

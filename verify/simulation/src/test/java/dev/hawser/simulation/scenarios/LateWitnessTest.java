@@ -2,7 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.replication.Replica;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,13 +58,13 @@ class LateWitnessTest {
         assertTheWitnessStopsTheFork();
     }
 
-    /** A force skips as many terms. */
+    /** A force skips a thousand terms or more, and the directory has by then forgotten the witness's era. */
     @Test
     void itDoesSoAfterAThousandElections() {
         cluster = start(1);
         loseACommitTo(copyDisks());
         SimulatedServer store = cluster.server(1);
-        for (int election = 0; election < Replica.TELLING_TERMS; election++) {
+        for (int election = 0; election < 1_030; election++) {
             store.cutPower();
             store.start();
             assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5))).isTrue();
@@ -79,6 +79,18 @@ class LateWitnessTest {
         passSeconds(3);
         List<SimulatedDisk> old = copyDisks();
         loseACommitTo(List.of(old.get(0), new SimulatedDisk(dice.fork()), old.get(2), old.get(3)));
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
+    void itDoesSoThoughThePowerFailsBeforeTheWitnessHasSavedAnything() {
+        passSeconds(2);
+        List<SimulatedDisk> old = copyDisks();
+        put("lost");
+        witness().cutPower();
+        putBackAndCommit(old);
 
         assertTheWitnessStopsTheFork();
     }
@@ -168,10 +180,14 @@ class LateWitnessTest {
         assertThat(status.problems()).anyMatch(problem -> problem.startsWith("group 1 stays stopped"));
     }
 
-    /** Every server but the witness is put back, and the group then confirms another commit. */
     private void loseACommitTo(List<SimulatedDisk> old) {
         put("lost");
         passSeconds(2);
+        putBackAndCommit(old);
+    }
+
+    /** Every server but the witness is put back, and the group then confirms another commit. */
+    private void putBackAndCommit(List<SimulatedDisk> old) {
         cluster.servers().forEach(SimulatedServer::cutPower);
         for (int i = 0; i < cluster.servers().size() - 1; i++) {
             cluster.servers().get(i).swapDisk(old.get(i));

@@ -89,11 +89,16 @@ final class Histories {
         if (!context.roster().agreesWith(ask.directory())) {
             return;
         }
-        if (state.holds(seen.bookmark()) || term - seen.term() >= Replica.TELLING_TERMS) {
+        if (!state.hasLostUnforced(seen)) {
             var reached = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
             context.courier().send(Mailbox.ofServer(server), new ToServer.Kept(seen, new Progress(term, reached)));
         } else {
-            ifLost(seen.bookmark(), () -> replica.stopFork(term));
+            ifLost(seen.bookmark(), () -> {
+                // Its own era may have begun only now, and may be the first after a force.
+                if (state.hasLostUnforced(seen)) {
+                    replica.stopFork(term);
+                }
+            });
         }
     }
 

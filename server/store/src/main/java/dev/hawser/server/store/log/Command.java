@@ -213,10 +213,10 @@ public sealed interface Command {
     }
 
     /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
-    record BeginEra(long id) implements Command {
+    record BeginEra(long id, int term) implements Command {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeLong(id);
+            out.writeByte(40).writeLong(id).writeVarint(term);
         }
     }
 
@@ -248,7 +248,7 @@ public sealed interface Command {
             case 18 -> new MovesChecked(in.readInt());
             case 19 -> new KeepLostShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
-            case 40 -> new BeginEra(in.readLong());
+            case 40 -> new BeginEra(in.readLong(), in.readInt());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };

@@ -127,8 +127,7 @@ public final class Applier {
         } else if (command instanceof Command.Park park) {
             park(park.attempt());
         } else if (command instanceof Command.BeginEra era) {
-            // Indexes skip Raft's own entries, and a lost batch may have had one of those that this batch skips.
-            state.eras = state.eras.begin(era.id(), state.index + 1, GroupState.MAX_ERAS);
+            state.beginEra(era.id(), era.term());
         } else if (command instanceof Command.ForbidGrowth) {
             rehearsal.forbidGrowth();
         } else if (command instanceof Command.Fence fence) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.server.peers.Progress;
+import dev.hawser.replication.Replica;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
@@ -42,6 +44,10 @@ public final class GroupState {
     int highestPartner;
     IdRanges deleted = IdRanges.NONE;
     Eras eras = Eras.NONE;
+    int eraTerm;
+
+    /** The term of the first era after the last force, or 0. Only a force skips so many terms between two eras. */
+    int forcedTerm;
 
     /** No part of the state: how much this replica has freed by dropping shares. */
     long droppedBytes;
@@ -67,6 +73,21 @@ public final class GroupState {
     /** Tells whether the bookmark lies in the log that has been applied. */
     public boolean holds(Bookmark bookmark) {
         return eras.hold(bookmark, index);
+    }
+
+    /** Tells whether the group lacks what the leader of that term had committed, though it has not been forced since. */
+    public boolean hasLostUnforced(Progress seen) {
+        boolean isTooOldToTell = eras.all().size() == MAX_ERAS && eras.at(seen.bookmark().index()) == 0;
+        return !holds(seen.bookmark()) && !isTooOldToTell && forcedTerm - seen.term() < Replica.TELLING_TERMS;
+    }
+
+    void beginEra(long id, int term) {
+        // Indexes skip Raft's own entries, and a lost batch may have had one of those that this batch skips.
+        eras = eras.begin(id, index + 1, MAX_ERAS);
+        if (term - eraTerm >= Replica.TELLING_TERMS) {
+            forcedTerm = term;
+        }
+        eraTerm = term;
     }
 
     /** Returns the highest time that the group has given out or learned. */
