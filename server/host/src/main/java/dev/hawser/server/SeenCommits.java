@@ -1,7 +1,7 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -61,6 +61,9 @@ final class SeenCommits {
     }
 
     void onKept(ToServer.Kept kept) {
-        byGroup.computeIfPresent(kept.asked().bookmark().group(), (group, known) -> known.progress().equals(kept.asked()) ? new Seen(known.addedIn(), kept.present()) : known);
+        byGroup.computeIfPresent(
+                kept.asked().bookmark().group(),
+                (group, known) ->
+                        known.progress().equals(kept.asked()) ? new Seen(known.addedIn(), kept.present()) : known);
     }
 }

@@ -1,10 +1,10 @@
 package dev.hawser.server;
 
-import dev.hawser.server.SeenCommits.Seen;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.SeenCommits.Seen;
 import dev.hawser.server.peers.ToServer.Flushed;
 import java.io.IOException;
 import java.nio.ByteBuffer;

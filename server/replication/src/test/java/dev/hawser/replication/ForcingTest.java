@@ -2,10 +2,10 @@ package dev.hawser.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.replication.log.Position;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.log.Position;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,8 +165,8 @@ class ForcingTest {
             var cluster = new Cluster(millis, 7, 5, 1, ReplicationSettings.tiny()).start();
             cluster.commit(10 * millis);
             cluster.runMillis(200);
-            List<MemoryDisk> old =
-                    List.of(cluster.node(4).disk().copy(), cluster.node(5).disk().copy());
+            List<MemoryDisk> old = List.of(
+                    cluster.node(4).disk().copy(), cluster.node(5).disk().copy());
             move(cluster, List.of(4, 5, 6));
             cluster.nodes().forEach(Node::crash);
             cluster.node(4).restartWith(old.get(0));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.hawser.replication.log.Position;
 import dev.hawser.replication.ReplicaStatus.Role;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.FileDisk;

@@ -41,7 +41,8 @@ public record GroupEntry(
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter, addedIn,
+                bornAfter,
+                addedIn,
                 Position.START,
                 founders.get(0),
                 0,
@@ -62,7 +63,8 @@ public record GroupEntry(
     }
 
     GroupEntry preferring(int leader) {
-        return new GroupEntry(number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted);
+        return new GroupEntry(
+                number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted);
     }
 
     GroupEntry replacing(int from, int to) {
@@ -70,7 +72,8 @@ public record GroupEntry(
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter, addedIn,
+                bornAfter,
+                addedIn,
                 floor,
                 preferredLeader,
                 move + 1,
@@ -85,7 +88,8 @@ public record GroupEntry(
         return new GroupEntry(
                 number,
                 founders,
-                bornAfter, addedIn,
+                bornAfter,
+                addedIn,
                 reached,
                 preferredLeader,
                 move,
@@ -104,11 +108,24 @@ public record GroupEntry(
     GroupEntry releasedBy(int server) {
         List<Integer> stillLeaving = without(leaving, List.of(server));
         return new GroupEntry(
-                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, stillLeaving, unstarted);
+                number,
+                founders,
+                bornAfter,
+                addedIn,
+                floor,
+                preferredLeader,
+                move,
+                wanted,
+                holders,
+                stillLeaving,
+                unstarted);
     }
 
     void write(ByteWriter out) {
-        floor.write(out.writeVarint(number).writeInts(founders).writeVarint(bornAfter).writeLong(addedIn));
+        floor.write(out.writeVarint(number)
+                .writeInts(founders)
+                .writeVarint(bornAfter)
+                .writeLong(addedIn));
         out.writeVarint(preferredLeader).writeVarint(move);
         out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted);
     }
@@ -118,7 +135,7 @@ public record GroupEntry(
                 in.readInt(),
                 in.readList(ByteReader::readInt),
                 in.readVarint(),
- in.readLong(),
+                in.readLong(),
                 Position.read(in),
                 in.readInt(),
                 in.readInt(),

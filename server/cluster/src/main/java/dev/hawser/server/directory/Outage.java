@@ -1,8 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.replication.log.Position;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 
 /**

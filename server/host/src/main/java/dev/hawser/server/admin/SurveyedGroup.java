@@ -72,9 +72,10 @@ final class SurveyedGroup {
         List<Outage> reported = running().stream()
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
-        Reach furthest =
-                reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
-        return reported.stream().map(outage -> outage.reaching(furthest, entry.floor())).toList();
+        Reach furthest = reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
+        return reported.stream()
+                .map(outage -> outage.reaching(furthest, entry.floor()))
+                .toList();
     }
 
     boolean isMajorityRunning() {

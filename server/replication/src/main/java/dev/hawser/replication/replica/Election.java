@@ -238,7 +238,8 @@ final class Election {
 
     /** The entry that opens a term admits its leader, if need be, and the rejoining replicas that elected it. */
     private void prepareOpening(Electors electors) {
-        if (raft.assumesMembers() || (context.isFoundedAnew() && raft.log().last().index() == 0)) {
+        if (raft.assumesMembers()
+                || (context.isFoundedAnew() && raft.log().last().index() == 0)) {
             raft.openWith(raft.members());
             return;
         }

@@ -139,7 +139,11 @@ class ForkedDirectoryTest {
         force(other);
         putBack(List.of(1), copies);
         gateway.start();
-        assertThat(cluster.timeline().runUntil(() -> gateway.isReady() && gateway.catalog().share("public") == null, Micros.ofSeconds(5))).isTrue();
+        assertThat(cluster.timeline()
+                        .runUntil(
+                                () -> gateway.isReady() && gateway.catalog().share("public") == null,
+                                Micros.ofSeconds(5)))
+                .isTrue();
         cluster.timeline().runFor(Micros.ofMillis(100));
         gateway.cutPower();
         gateway.start();

@@ -24,9 +24,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group starts from old volumes while the only server that knows better is off. The directory has lost nothing. */
 class LateWitnessTest {
@@ -67,7 +67,8 @@ class LateWitnessTest {
         for (int election = 0; election < 1_030; election++) {
             store.cutPower();
             store.start();
-            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5))).isTrue();
+            assertThat(cluster.timeline().runUntil(store::isReady, Micros.ofSeconds(5)))
+                    .isTrue();
         }
 
         assertTheWitnessStopsTheFork();

@@ -55,8 +55,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.last)
                 .writeVarint(state.highestPartner)
                 .writeVarint(state.moves.checkedTerm)
-.writeVarint(state.eraTerm)
-.writeVarint(state.forcedTerm);
+                .writeVarint(state.eraTerm)
+                .writeVarint(state.forcedTerm);
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);
@@ -99,8 +99,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();
                 state.moves.checkedTerm = in.readInt();
-state.eraTerm = in.readInt();
-state.forcedTerm = in.readInt();
+                state.eraTerm = in.readInt();
+                state.forcedTerm = in.readInt();
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);
                 state.ages.load(in);

@@ -1,16 +1,16 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.server.peers.Progress;
-import dev.hawser.replication.Replica;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.Replica;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Eras;
+import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.IdRanges;
@@ -77,7 +77,8 @@ public final class GroupState {
 
     /** Tells whether the group lacks what the leader of that term had committed, though it has not been forced since. */
     public boolean hasLostUnforced(Progress seen) {
-        boolean isTooOldToTell = eras.all().size() == MAX_ERAS && eras.at(seen.bookmark().index()) == 0;
+        boolean isTooOldToTell =
+                eras.all().size() == MAX_ERAS && eras.at(seen.bookmark().index()) == 0;
         return !holds(seen.bookmark()) && !isTooOldToTell && forcedTerm - seen.term() < Replica.TELLING_TERMS;
     }
 
