@@ -13,3 +13,6 @@ It stops after four, as a doubt may last, and then waits for the beat. It keeps 
 
 **Test.** `TurnTakingTest.aGrantThatWaitsWhileTheHubCopiesAShareAgainLeavesWithTheCopyAndNotOnTheNextBeat`, `ContentionTest.aTurnThatADoubtHoldsBackDoesNotWaitForTheBeat`, and in `kept-places.test.ts`
 "a turn that a doubt holds back asks for each next frame, but not for ever". They failed before the fixes. The two seeds now play other stories.
+
+**Review.** A second person traced a harsh seed in which a call was passed 62 times. A shortcut confirmed a commit, and was given up before it had brought the frame. Nobody asked the main gateway, so the commit held its process's line until the beat.
+Both clients now send `Hurry` for it. `ShortcutTest.aCommitWhoseFrameIsLostWithTheShortcutDoesNotWaitForTheBeat` and its twin in `shortcuts.test.ts` failed before that, and the seed passes with that change alone.

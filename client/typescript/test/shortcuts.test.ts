@@ -73,6 +73,15 @@ const commitOf = (attempt: SentOf<'submit'>, time: number) => [
 ];
 
 describe('a turn on a hot key', () => {
+  test('does not wait for the beat if the frame with its commit is lost with the shortcut', async () => {
+    const { gateway, leader, submitByShortcut } = await hotYard();
+    const { attempt } = await submitByShortcut();
+
+    await leader.say(wire.committed(attempt, 103), wire.goodbye(UNAVAILABLE));
+
+    expect(gateway.take('hurry').time).toBe(103);
+  });
+
   test('is asked for at once, and its attempt goes the same way', async () => {
     const { gateway, leader, rewriteSlot } = await hotYard();
     await gateway.say(end(101), berthThrough(110));

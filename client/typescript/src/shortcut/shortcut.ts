@@ -54,6 +54,8 @@ export class Shortcut {
   readonly carried = new Set<TransactionId>();
   /** Whether the gateway has the shares and hears their leader, so that a turn would not wait for it. */
   isReady = false;
+  /** The time of the latest commit that it has confirmed, or 0. */
+  latestCommit = 0;
 
   readonly #session: Session;
   readonly #awaitingExcerpt = new Map<TransactionId, AskTurn>();
@@ -196,6 +198,8 @@ export class Shortcut {
       case 'turnGranted':
         return this.#onGrant(message);
       case 'committed':
+        this.latestCommit = Math.max(this.latestCommit, message.time);
+        return around.onAnswer(message);
       case 'denied':
       case 'refused':
       case 'moved':

@@ -73,6 +73,16 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void aCommitWhoseFrameIsLostWithTheShortcutDoesNotWaitForTheBeat() {
+        Attempt attempt = submitByShortcut(rewriteSlot("!"));
+        leader.send(new ToProcess.Committed(attempt.id(), attempt.number(), 103));
+
+        leader.send(new ToProcess.Goodbye(new Problem(Problem.Code.TRY_ELSEWHERE, "")));
+
+        assertThat(gateway.takeAll(ToGateway.Hurry.class)).containsExactly(new ToGateway.Hurry(103));
+    }
+
+    @Test
     void aTurnIsAskedForOnlyOnceTheOtherSharesHaveBeenFetched() {
         gateway.answersExcerptsEmpty = false;
         rewriteSlot("!");
