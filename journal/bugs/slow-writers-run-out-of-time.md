@@ -1,6 +1,6 @@
 # Slow and distant writers run out of time
 
-Reports: K32. Harm: broken promise. State: partly fixed.
+Reports: K32. Harm: broken promise. State: no bug.
 
 **How it showed.** A body of 3 s that loses on a busy object is refused as `TOO_SLOW`, where 0.2.0 committed it. 24 distant writers need 14 s for a round, which is more than the default deadline.
 
@@ -15,6 +15,8 @@ as in 0.2.0. So the choice stays with the application, which can say that the bo
 **Cost.** None.
 
 **Test.** `SlowHolderTest.distantWritersThatRunOutOfTimeDoSoEvenlyAndAreToldThatOthersWereAhead`, which needed no fix. In a simulated 90 s, 24 writers 200 ms away made 4 to 6 commits each, and four scripts as far away made 7 or 8.
-`NobodyStarvesTest.aBodyOfSeveralSecondsCommitsWithoutSayingThatItIsLong` is expected to fail.
+`NobodyStarvesTest.aBodyOfSeveralSecondsIsRefusedWithTheCureAndCommitsOnceItSaysThatItIsLong` [replaces](../changed-tests.md) the expected failure.
 
-**For users.** On a busy object, a body of over a second is refused as `TOO_SLOW`, unless it says that it is long or the operator allows longer turns.
+**Review.** A second person agrees that the refusal is no bug. Promise 6 of the design, which is 53 in the frozen list, says that no process starves. Promise 57 of the same list says of this very body that it is refused as `TOO_SLOW`, and the guide uses a body of 3 s as its example.
+So a commit would break a promise, and the refusal keeps both. The process does not wait in vain or lose by chance: it is told after two runs, nothing is written, and the same body commits among the same rivals once it says that it is long.
+The change from 0.2.0 is in the changelog. The part of this report that was starvation, a slow writer that connects anew, is fixed on [its own page](new-connection-starves.md).

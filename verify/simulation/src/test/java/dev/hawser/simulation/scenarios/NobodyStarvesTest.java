@@ -3,14 +3,16 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each story a crowd fights over hot objects, and somebody who is at a disadvantage joins in. */
 class NobodyStarvesTest {
@@ -68,20 +70,29 @@ class NobodyStarvesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/slow-writers-run-out-of-time.md", withExceptions = AssertionError.class)
-    void aBodyOfSeveralSecondsCommitsWithoutSayingThatItIsLong() {
+    void aBodyOfSeveralSecondsIsRefusedWithTheCureAndCommitsOnceItSaysThatItIsLong() {
         startStorm();
         Writer planner = outsider.all.get(0);
+        TransactionOptions patient = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(30));
+        Consumer<Transaction> outline = tx -> planner.rewrite(tx, "share0", "hot");
+        Consumer<Transaction> body = outline.andThen(tx -> planner.thinkMillis(3_000));
 
-        var call = planner.client
-                .hawser()
-                .runAsync(TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(30)), tx -> {
-                    planner.rewrite(tx, "share0", "hot");
-                    planner.thinkMillis(3_000);
-                });
+        Outcome<?> unannounced = story.cluster.await(
+                planner.client.hawser().runAsync(patient, body), Micros.ofSeconds(7), "it ends after its second run");
+        Outcome<?> announced = story.cluster.await(
+                planner.client.hawser().runAsync(patient.longRunning(Duration.ofSeconds(3), outline), body),
+                Micros.ofSeconds(7),
+                "it ends after a rest and one run");
+        playMillis(100, crowd);
+        story.passMillis(100);
 
-        assertThat(story.cluster.await(call, Micros.ofSeconds(40), "the call ends"))
-                .isInstanceOf(Outcome.Committed.class);
+        assertThat(unannounced).isInstanceOfSatisfying(Outcome.Refused.class, refused -> {
+            assertThat(refused.reason()).isEqualTo(RefusalReason.TOO_SLOW);
+            assertThat(refused.message()).contains("TransactionOptions.longRunning");
+        });
+        assertThat(announced).isInstanceOf(Outcome.Committed.class);
+        assertThat(planner.share("share0").counter("hot").get(planner.client.hawser().snapshot()))
+                .isEqualTo(crowd.commits() + 1);
     }
 
     @Test
