@@ -10,6 +10,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 |---|---|---|
 | `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow` | It measured for 10 s instead of 2 s, at the same rate. | Looser, as a longer run dilutes a burst of chases. It passes with its old limits, and has them again. |
 | `MoveThatFillsTheHeapTest` | It wrote 60 s after the order, where the first reproduction waited 300 s. | Stricter about recovery, but blind to a heap that fills later. It now writes at both times, and passes. |
+| `long-transactions.test.ts`, a body of over 10 s | The expected failure gave way to a body that says that it is long. | Looser, and the old test was not wrong. It is back beside the new one, as [an expected failure](bugs/turns-and-gateways-in-typescript.md). |
+| `SlowHandoffsTest`, a script that connects anew | One script with about six tries became 15, each of which must be served, about as often as the others, in one group and in two. The deadline went from 0.7 s to 1.2 s. | Six lots can all lose, so the larger sample is right. The longer deadline was looser: at 0.7 s the old test and the new one both failed when they were run. The [system is mended](bugs/new-connection-starves.md), and it runs with both deadlines. At 0.7 s an unknown outcome counts as a try that was not served. The old test was run once more, and passed. |
 
 ## Looser, because the system now does something else
 
@@ -22,7 +24,6 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `ConnectionTest.theWrongClusterAtEveryAddressEndsTheConnectionForGood` | One wrong address no longer ends the connection. | The old test demanded the bug. Both cases are now tested. |
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
-| `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
 | `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | Not yet checked. |
 
 ## As strict
@@ -56,7 +57,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call, so the old test asked for a guess. The story and the demand are unchanged, and it also demands the advice and the answer false. It says nothing of bare repeats, which still delete. |
 | `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. Otherwise no ticket would be drawn, and the stories would be empty. |
 | `ViewsTest`, `SecondOpenTest`, `orders.test.ts`, `deleted-share.test.ts`, `DeletedShareTest` | The scripted gateway answers the `Keep` of a `create`, and a location has an id. | The same demands. The TypeScript test of calling off one's own deletion now demands a `Keep` of every creation. |
-| `SlowHandoffsTest`, a script that connects anew | It was an expected failure with one script and about six tries. Now 15 scripts must have 15 commits in the same four rounds, every one must be served, and a try must succeed about as often as the others' do. It runs in one group and in two, with a deadline of 1.2 s instead of 0.7 s. The class has a second group. | The old test passed with the fix, but six lots can all lose, so any change to a message could have failed it. At 0.7 s some commits end as unknown, and cannot be counted. |
+| `NobodyStarvesTest`, a body of 3 s | It was an expected failure that demanded a commit. It now demands `TOO_SLOW` after the second run, a commit once the body says that it is long, and exactly one write. | The old test demanded what [promise 57 forbids](bugs/slow-writers-run-out-of-time.md). The fix's author and a second reader agree on that, and the second wrote the new test. |
 
 ## Stricter
 
@@ -75,7 +76,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `GatewaysInAnOutageTest` and `ReachableServerTest` | Processes must find the stores in 8 s and not 120, and in 10 s and not 20. |
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
-| `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. |
+| `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. A second reader agrees that the old one demanded one kind of fix. The new one trusts the leader's own count, so the reproduction was also run on a real server. |
 | `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. |
 
 ## Tests that failed now and then

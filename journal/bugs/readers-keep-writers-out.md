@@ -8,8 +8,10 @@ Reports: X12. Harm: security. State: fixed.
 
 **Fix.** Work on a share that its identity may only read is ranked at most 100 ms back, so it cannot pass a writer who has waited longer. One turn of the identity at a time may keep an older rank, on the whole gateway and for a twentieth of the time. No turn is refused for this, as many honest processes may share an identity.
 
-**Cost.** Such processes mostly lose their place when they have to queue again. A hostile reader can still make each commit wait for turns that were asked for before it, which last half a second at most.
+**Cost.** Such processes mostly lose their place when they have to queue again. A hostile reader can still make each commit wait for turns that were asked for before it, which last half a second at most, after as long a wait.
 
 **Test.** `TurnTakingTest.anIdentityThatMayOnlyReadGoesAheadOfWaitingWritersOnlyNowAndThen` and `anAttemptThatUsesAShareWhichItMayOnlyReadHasNoOldRank`, which failed before the fix. On real processes the writer now had 54 commits in 15 s, with gaps of 0.3 s at most.
 
 **Review.** A second person reran the reproduction, and also its variant with commits across groups that read the whole share. The writer had 58 and 68 commits in 15 s, with gaps of 0.4 s at most. Many identities or gateways were not tried.
+
+A third person reran both after lots had come, with 48 and 63 commits and the same gaps, and found [another road](a-waiting-reader-keeps-writers-out.md), which is closed.

@@ -25,11 +25,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
 
     private static final long TRUSTED_MICROS = Micros.ofSeconds(300);
+    private static final long DAY_MICROS = Micros.ofSeconds(24 * 3_600);
 
     private final Scene scene = new Scene();
     private final ShareEntry yard = scene.yard;
@@ -275,6 +278,50 @@ class TurnTakingTest {
         assertThat(ageInANewSession.getAsLong()).isEqualTo(TRUSTED_MICROS);
     }
 
+    /** Its identity decides how long it waits in a share of its own, and that must not keep the writers of another share out. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReadersTurnThatWaitsLongLetsGoOfTheSideOnWhichItHasNotLost(boolean hasLostOnItsOwn) {
+        ScriptedProcess reader = readerWhoWritesTheBerth();
+        TxId id = hasLostOnItsOwn ? ask(reader, 5, berth, yard) : ask(reader, 5, yard, berth);
+        long rank = ranksHeardBy(scene.second).get(0);
+        ScriptedLeader kept = hasLostOnItsOwn ? scene.second : scene.first;
+        ScriptedLeader dropped = hasLostOnItsOwn ? scene.first : scene.second;
+
+        scene.runMillis(600);
+        ready(scene.first, id, 0);
+        assertThat(reader.take(TurnGranted.class)).hasSize(hasLostOnItsOwn ? 0 : 1);
+        assertThat(dropped.take(LeaveTurn.class)).isNotEmpty();
+        dropped.take(QueueForTurn.class);
+        kept.take(QueueForTurn.class);
+        scene.runMillis(400);
+        ready(scene.second, id, 0);
+
+        assertThat(dropped.take(QueueForTurn.class)).isEmpty();
+        assertThat(ranksHeardBy(kept)).containsOnly(rank);
+        assertThat(reader.take(TurnGranted.class)).hasSize(hasLostOnItsOwn ? 1 : 0);
+    }
+
+    @Test
+    void aReadersOldRankIsPaidForThoughItsTurnIsWithdrawnBeforeItComes() {
+        ScriptedProcess reader = readerWhoWritesTheBerth();
+        TxId id = scene.newId(5);
+        assertThat(claimRank(reader, id, 1)).isEqualTo(scene.clock.now() - TRUSTED_MICROS);
+        scene.runMillis(200);
+        reader.say(new ToGateway.EndTurn(id));
+        scene.runMillis(3_000);
+
+        long rank = claimRank(reader, scene.newId(5), 1);
+
+        assertThat(scene.clock.now() - rank).isLessThanOrEqualTo(Micros.ofMillis(100));
+    }
+
+    private ScriptedProcess readerWhoWritesTheBerth() {
+        var grants = List.of(new Grant(Right.READ, "*"), new Grant(Right.WRITE, "berth"));
+        scene.identities.put("reader", new Identity("reader", 5, Identity.FOREVER, grants));
+        return scene.processAs("reader", yard, berth);
+    }
+
     @Test
     void anAttemptThatUsesAShareWhichItMayOnlyReadHasNoOldRank() {
         var grants = List.of(new Grant(Right.READ, "*"), new Grant(Right.WRITE, "berth"));
@@ -325,6 +372,34 @@ class TurnTakingTest {
         ready(scene.first, heir, 0);
         process.say(new ToGateway.EndTurn(heir));
         assertThat(claimRank(process, scene.newId(0), earned)).isGreaterThan(earned);
+    }
+
+    @Test
+    void noRankGrowsOlderThanADayByBeingWithdrawnAndAskedForAgain() {
+        TxId id = scene.newId(0);
+        claimRank(process, id, 1);
+        scene.runMillis(100);
+        process.say(new ToGateway.EndTurn(id));
+        scene.clock.witness(scene.clock.now() + 2 * DAY_MICROS);
+
+        assertThat(claimRank(process, scene.newId(0), 1)).isEqualTo(scene.clock.now() - DAY_MICROS);
+    }
+
+    @Test
+    void noLotIsWorthOverADay() {
+        scene.clock.witness(scene.clock.now() + 1_000 * DAY_MICROS);
+        long start = scene.clock.now();
+        for (int key = 0; key < 4_000; key++) {
+            var claims = List.of(new Claim(yard.id(), Key.of("k" + key), Claim.Mode.WRITE));
+            long longMicros = Micros.ofSeconds(10);
+            process.say(new ToGateway.AskTurn(
+                    scene.newId(0), 1, 0, longMicros, longMicros, Micros.ofSeconds(31), "test", claims));
+        }
+
+        scene.runMillis(1_200);
+
+        assertThat(Collections.min(ranksHeardBy(scene.first)))
+                .isBetween(start - DAY_MICROS, start - DAY_MICROS / 24);
     }
 
     @Test

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One round of the queue for an object takes several deadlines, so most calls run out of time. Their processes try again. */
@@ -30,7 +31,7 @@ class SlowHandoffsTest {
 
     private final Scenario story = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
     private final Writers crowd = new Writers(story, CROWD);
-    private final Set<Object> reasons = new HashSet<>();
+    private final Set<@Nullable Object> reasons = new HashSet<>();
     private List<String> shares = List.of("share0");
     private TransactionOptions options = HASTY;
     private int failures;
@@ -58,12 +59,10 @@ class SlowHandoffsTest {
 
     /** A script is served by lot, so it is judged over enough tries to leave nothing to chance. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers(boolean inTwoGroups) {
+    @CsvSource({"700, false", "700, true", "1200, false", "1200, true"})
+    void scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers(int deadlineMillis, boolean inTwoGroups) {
         shares = inTwoGroups ? story.shares : shares;
-        // With a deadline of under ten round trips, a commit at the last moment may end as unknown, and could not be
-        // counted.
-        options = HASTY.withDeadline(Duration.ofMillis(1_200));
+        options = HASTY.withDeadline(Duration.ofMillis(deadlineMillis));
         startTrying(0);
         failures = 0;
         List<Script> scripts = Stream.generate(Script::new).limit(SCRIPTS).toList();
@@ -84,6 +83,8 @@ class SlowHandoffsTest {
         double ofCrowd = (double) crowd.commits() / (crowd.commits() + failures);
         assertThat(ofScripts / ofCrowd).as("how often a try is served").isBetween(0.8, 2.0);
         assertThat(crowd.mostCommits() - crowd.fewestCommits()).isLessThanOrEqualTo(2);
+        // With a deadline of under ten round trips, a commit at the last moment may end as unknown.
+        reasons.removeIf(reason -> deadlineMillis < 800 && reason instanceof Outcome.Unknown);
         assertThat(reasons).containsOnly(AbortReason.CONFLICT);
     }
 
@@ -118,7 +119,7 @@ class SlowHandoffsTest {
         if (outcome instanceof Outcome.Committed) {
             return true;
         }
-        reasons.add(outcome instanceof Outcome.Aborted<?> aborted ? aborted.reason() : String.valueOf(outcome));
+        reasons.add(outcome instanceof Outcome.Aborted<?> aborted ? aborted.reason() : outcome);
         return false;
     }
 

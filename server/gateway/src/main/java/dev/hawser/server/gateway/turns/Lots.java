@@ -38,9 +38,14 @@ final class Lots {
         return isNew;
     }
 
-    /** Returns how long a request waits before it draws. A queue that serves it sooner keeps its order. */
-    static long waitMicros(long patienceMicros) {
-        return patienceMicros / 4 * 3;
+    /**
+     * Returns how long a request waits before it draws. A queue that serves it sooner keeps its order. But a lot is of use only if the
+     * turn under way ends while it counts, so a slow or hasty request draws early enough for that.
+     */
+    static long waitMicros(long patienceMicros, long leaseMicros, long longMicros) {
+        // After a much longer turn than these, the leader's rest lets the request in. A usual lease has room to spare, a long one none.
+        long rivalsTurnMicros = Math.max(2 * leaseMicros, 3 * longMicros);
+        return Math.min(patienceMicros / 4 * 3, Math.max(0, patienceMicros - rivalsTurnMicros));
     }
 
     /** Returns the rank with a head start. */

@@ -22,7 +22,7 @@ final class OwedRanks {
             return trusted;
         }
         owed.remove(earned);
-        return earned;
+        return Ranks.earned(earned, now);
     }
 
     /** Notes that a request has ended before its turn came. */

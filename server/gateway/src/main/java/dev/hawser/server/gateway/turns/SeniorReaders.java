@@ -18,19 +18,24 @@ public final class SeniorReaders {
     final class Pass {
         private final int owner;
         private boolean isTaken;
+        private long takenAtMicros;
 
         Pass(int owner) {
             this.owner = owner;
         }
 
         boolean tryTake(long nowMicros) {
-            isTaken = isTaken || take(owner, nowMicros);
+            if (!isTaken && take(owner, nowMicros)) {
+                isTaken = true;
+                takenAtMicros = nowMicros;
+            }
             return isTaken;
         }
 
-        void giveBack(long heldMicros, long nowMicros) {
+        /** Pays for the time since it was taken, up to the most that the turn can have cost the writers. */
+        void giveBack(long mostMicros, long nowMicros) {
             if (isTaken) {
-                free(owner, heldMicros, nowMicros);
+                free(owner, Math.min(nowMicros - takenAtMicros, mostMicros), nowMicros);
             }
         }
     }

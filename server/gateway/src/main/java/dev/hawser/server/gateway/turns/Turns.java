@@ -139,7 +139,7 @@ public final class Turns {
                 firstRank, leaseMicros, limitMicros, untilMicros, mayDraw, label, bytes, heldBytes, asReader);
         var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> {
             turns.remove(ended.id);
-            pass.giveBack(ended.heldMicros(), routes.loop().nowMicros());
+            pass.giveBack(ended.mostCostMicros(), routes.loop().nowMicros());
             if (!asReader && ended.isWaiting()) {
                 taker.ranks.onUnserved(firstRank, routes.clock().now());
             }
