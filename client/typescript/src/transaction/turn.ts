@@ -61,7 +61,8 @@ export class Turn {
     const stillUsed = this.#lostOn.filter((claim) => lost.parts.some((part) => part.share === claim.share));
     // Each claim costs a leader time in which it does nothing else, so a vast turn is had only after smaller ones have failed.
     const most = TUNING.mostClaims * 2 ** this.#turnsUsed;
-    this.#lostOn = firstDistinct([...stillUsed, ...blamed], most);
+    // The latest loss comes first, as a gateway may keep only the first claim's share.
+    this.#lostOn = firstDistinct([...blamed, ...stillUsed], most);
     this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
     const { roundTripMs } = this.calls.connection.probes;
     this.#neededMs = TUNING.spareLeaseMs + Math.max(this.longMs, 2 * runMs) + 2 * roundTripMs;

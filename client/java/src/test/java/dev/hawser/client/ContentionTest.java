@@ -280,6 +280,18 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
+    void aTurnNamesFirstTheShareOfItsLatestLoss() {
+        client.runAsync(tx -> write(tx, "berth", "plan", read(tx, "yard", "slot") + "!"));
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+        gateway.send(grantOf(asked()));
+        Attempt second = submitted();
+
+        gateway.send(new ToProcess.Denied(second.id(), 2, 7, new Denial(Denial.Reason.BLOCKED, BERTH, Key.of("plan"))));
+
+        assertThat(asked().claims().get(0).share()).isEqualTo(BERTH);
+    }
+
+    @Test
     void aShareInWhichEverMoreCallsAwaitTurnsRefusesThemInGoodTime() {
         List<CompletableFuture<?>> calls = new ArrayList<>();
         for (int i = 0; i < 400; i++) {
