@@ -11,3 +11,6 @@ Reports: X13 K39. Harm: security. State: fixed.
 **Cost.** The wide turns of an identity that has used up its ration are granted at once, and protect nothing. Turns are only advice. Without access control, all clients are one identity.
 
 **Test.** `TurnsTest.aTicketThatHasBecomeTooCostlyToCompareWithTheOthersIsNoLongerCompared`, `manyWideTicketsTogetherCostNoMoreThanAFewAttemptsMay` and `theTicketsOfAnIdentityThatHasUsedUpItsRationHoldNobodyOff` fail without their limits. The second used to estimate the comparisons from the number of tickets that were queued, which only a refusal could meet. It now has the same tickets placed anew, and holds the steps that were taken to the same 32 million. On a real server of a very busy machine, the first reproduction leaves a gap of 1.4 s, and its control one of 0.6 s. With one step for a holder of ranges it was 2.2 s.
+
+**Review.** A second person reran the reproduction on three busy cores. With one step for a holder of ranges it still showed, with gaps of 4 to 6 s, and with six the gaps were 1.2 s and 0.6 s. Many identities at once were not tried.
+From reading, a search is charged to the identity that makes it. So whoever may claim many ranges in a share can use up the rations of that share's other users, whose wide turns then protect nothing.
