@@ -165,7 +165,8 @@ export class Shortcuts implements Surroundings {
     shortcut.close();
     for (const id of shortcut.carried) this.listener.onShortcutLost(id);
     // The main gateway knows nothing of such a commit, and its frame would wait for the beat.
-    if (shortcut.latestCommit > this.intake.received) this.connection.send({ kind: 'hurry', time: shortcut.latestCommit });
+    if (shortcut.latestCommit > this.intake.received)
+      this.connection.send({ kind: 'hurry', time: shortcut.latestCommit });
   }
 
   #tick(): void {

@@ -398,8 +398,7 @@ class TurnTakingTest {
 
         scene.runMillis(1_200);
 
-        assertThat(Collections.min(ranksHeardBy(scene.first)))
-                .isBetween(start - DAY_MICROS, start - DAY_MICROS / 24);
+        assertThat(Collections.min(ranksHeardBy(scene.first))).isBetween(start - DAY_MICROS, start - DAY_MICROS / 24);
     }
 
     @Test

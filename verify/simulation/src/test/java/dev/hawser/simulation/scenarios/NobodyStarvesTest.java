@@ -91,7 +91,9 @@ class NobodyStarvesTest {
             assertThat(refused.message()).contains("TransactionOptions.longRunning");
         });
         assertThat(announced).isInstanceOf(Outcome.Committed.class);
-        assertThat(planner.share("share0").counter("hot").get(planner.client.hawser().snapshot()))
+        assertThat(planner.share("share0")
+                        .counter("hot")
+                        .get(planner.client.hawser().snapshot()))
                 .isEqualTo(crowd.commits() + 1);
     }
 

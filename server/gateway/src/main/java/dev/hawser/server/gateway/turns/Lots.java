@@ -43,7 +43,8 @@ final class Lots {
      * turn under way ends while it counts, so a slow or hasty request draws early enough for that.
      */
     static long waitMicros(long patienceMicros, long leaseMicros, long longMicros) {
-        // After a much longer turn than these, the leader's rest lets the request in. A usual lease has room to spare, a long one none.
+        // After a much longer turn than these, the leader's rest lets the request in. A usual lease has room to spare,
+        // a long one none.
         long rivalsTurnMicros = Math.max(2 * leaseMicros, 3 * longMicros);
         return Math.min(patienceMicros / 4 * 3, Math.max(0, patienceMicros - rivalsTurnMicros));
     }
