@@ -12,6 +12,7 @@ import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,33 @@ class BusyGatewayTest {
 
         assertThat(oldestSeconds(clients)).isZero();
         assertThat(outcomes).isNotEmpty().allMatch(outcome -> outcome instanceof Outcome.Committed);
+    }
+
+    @Test
+    void processesThatDoNotReadGetNobodysCommitsRefused() {
+        writeBeside(reader -> reader.process().pause(Micros.ofSeconds(60)));
+
+        assertThat(outcomes).isNotEmpty().allMatch(outcome -> outcome instanceof Outcome.Committed);
+    }
+
+    @Test
+    void slowLinksGetNobodysCommitsRefused() {
+        writeBeside(reader -> {
+            story.cluster.links().throttle(reader.name(), 4_000);
+            story.cluster.links().reset(reader.name());
+        });
+
+        assertThat(outcomes).isNotEmpty().allMatch(outcome -> outcome instanceof Outcome.Committed);
+    }
+
+    /** Has ten processes write through a lane that is late but keeps up with them, beside four readers that cannot keep up. */
+    private void writeBeside(Consumer<SimulatedClient> handicap) {
+        List<SimulatedClient> writers = Stream.generate(story::connect).limit(10).toList();
+        Stream.generate(story::connect).limit(4).forEach(handicap);
+        story.gateway().process().starve(12_000);
+        writers.forEach(client -> keepWriting(client, 150));
+        story.passMillis(20_000);
+        assertThat(oldestSeconds(writers)).isZero();
     }
 
     private Timer keepWriting(SimulatedClient client, int everyMillis) {

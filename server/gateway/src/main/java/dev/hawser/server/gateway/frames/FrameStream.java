@@ -217,6 +217,11 @@ public final class FrameStream {
         return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - Math.max(view, startTime));
     }
 
+    /** Tells whether the view lags by more than so long, and not because of the link or the process. */
+    public boolean waitsForTheLane(long micros) {
+        return lagMicros() > micros && !outlet.isTheBottleneck();
+    }
+
     /** See {@link dev.hawser.server.gateway.lane.Caller#expectCommitAt}. */
     public void want(long time) {
         open.want(routes, time);

@@ -137,6 +137,11 @@ public final class Outlet {
         return window != null && window.isSlow();
     }
 
+    /** Tells whether the link, or the process behind it, would not take frames any faster if the lane had more time. */
+    public boolean isTheBottleneck() {
+        return isSlow() || link.isCongested() || (window != null && window.isStuck(loop.nowMicros()));
+    }
+
     /** Returns how much of a frame should go into one packet. */
     public int partBytes() {
         return window == null ? MAX_PART_BYTES : (int) Math.min(MAX_PART_BYTES, window.partBytes());

@@ -66,6 +66,12 @@ final class SendWindow {
         return queuedForMicros >= slowAfterMicros;
     }
 
+    /** Tells whether a packet has been on its way for far longer than the lane's own lateness would explain. */
+    boolean isStuck(long nowMicros) {
+        Packet oldest = packets.peek();
+        return oldest != null && nowMicros - oldest.sentMicros > slowAfterMicros + 2 * lateness.micros();
+    }
+
     /** Tells whether the next packet, which has so many bytes, should ask for a receipt. If so, it must. */
     boolean claimAsk(int packetBytes) {
         long end = sent + packetBytes;

@@ -235,12 +235,12 @@ public final class Lane {
         services.lateness().onTick(this::areViewsBehind);
     }
 
-    /** Tells whether more views are behind than a few slow links would explain. */
+    /** Tells whether many views are behind for want of the lane's time. Holding others back would not help those that their links hold up. */
     private boolean areViewsBehind() {
         long behind = connections.values().stream()
                 .map(Connection::session)
                 .filter(session -> session != null
-                        && session.frames().lagMicros() > paths.silence().microsOf(BEHIND_TICKS))
+                        && session.frames().waitsForTheLane(paths.silence().microsOf(BEHIND_TICKS)))
                 .count();
         return behind * BEHIND_ONE_IN > connections.size();
     }
