@@ -11,3 +11,5 @@ Reports: T12. Harm: broken promise. State: fixed.
 **Cost.** The limit is two items lower for each share of the commit.
 
 **Test.** `transactions.test.ts`, "a transaction with more items than a gateway takes is refused", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person compared the count with the gateway's, and read that a large commit travels in a packet of its own. It held. Calls that name shares [had the same fault](largest-request-ends-every-session.md).

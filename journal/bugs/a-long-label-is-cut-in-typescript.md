@@ -11,3 +11,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** A program with a longer label must shorten it.
 
 **Test.** `transactions.test.ts`, "a label that is longer than in Java is refused", which failed before the fix. The test of half a surrogate pair there relied on the cut. It now demands that such a label is refused, and sends one of the full length.
+
+**Review.** A second person read that both clients count a label alike.

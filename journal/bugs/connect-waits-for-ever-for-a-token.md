@@ -11,3 +11,5 @@ Reports: T14. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `transactions.test.ts`, "connecting gives up on a token function that never answers" and "a deadline may be endless", which failed before the fix. Its first reproduction is gone.
+
+**Review.** A second person read it, and every other timer of the client for a delay that could pass 31 bits, and found nothing.

@@ -11,3 +11,5 @@ Reports: C20. Harm: broken promise. State: fixed.
 **Cost.** Healthy shares among them are unavailable for a moment.
 
 **Test.** `SharesAsideTest.aLostShareThatTheHelloHadNoRoomForDoesNotStopTheOthers`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read it for a stale copy. A share that goes from adrift to aside keeps the view at which it left the frames, so its return misses nothing.

@@ -11,3 +11,5 @@ Reports: C12. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `WatchersTest.aChangeThatTheExecutorRejectedIsOfferedAgainWithoutAnother`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A second person read it for a lost or doubled call, and found none.
