@@ -18,3 +18,7 @@ Processes still wander after stalls. That costs capacity until referrals have br
 On real servers, the first reproduction was run with 9,000 calls a second for 60 s, old and new side by side, three times. The worst view was 58 s behind at the end of each old overload, and 0.2 to 4.2 s at the end of the new ones. With gateways frozen in turn as well, it was at most 15 s behind, and the cluster recovered within 20 s.
 Up to 1,900 calls a second ended as unknown in those runs, which led to the rule of the last third. On a machine so overloaded that the clients were starved too, views still fell over a minute behind.
 The run on 48 cores in [performance.md](../../docs/performance.md#half-the-servers) has not been repeated.
+
+**Review.** A second person broke the fix. Four readers that were paused, or on slow links, counted as views that the lane had left behind. On a lane that was late but kept up, they got 60% of the other processes' calls refused.
+A view no longer counts while its own link or process holds it up. `BusyGatewayTest.processesThatDoNotReadGetNobodysCommitsRefused` and `slowLinksGetNobodysCommitsRefused` failed before.
+After pauses of the gateway of up to a second, the slowest reply on a slow link took about twice as long, and a clock with ticks of 16 ms changed nothing. When the story's load was doubled, views were up to 7 s old and calls were refused as stale for its first 8 s.

@@ -107,7 +107,8 @@ class BusyGatewayTest {
 
     /** Has ten processes write through a lane that is late but keeps up with them, beside four readers that cannot keep up. */
     private void writeBeside(Consumer<SimulatedClient> handicap) {
-        List<SimulatedClient> writers = Stream.generate(story::connect).limit(10).toList();
+        List<SimulatedClient> writers =
+                Stream.generate(story::connect).limit(10).toList();
         Stream.generate(story::connect).limit(4).forEach(handicap);
         story.gateway().process().starve(12_000);
         writers.forEach(client -> keepWriting(client, 150));
