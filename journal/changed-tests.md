@@ -17,7 +17,6 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
-| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It repeats the order that missed a replica. | The old story was not wrong, and with one order it fails: the directory stays stopped. That is a [cost in availability](bugs/a-replaced-run-wakes-and-counts.md) of a fix for lost commits. The story with one order is back beside it, as the expected failure of [an open bug](bugs/a-force-that-misses-a-replica.md). |
 | `LongMoveTest`, the busy share | It accepts a move that is called off. | It still allows no failed transaction. That such a share does not move is the [fix's cost](bugs/a-move-fails-the-writers-of-a-busy-share.md). |
 | The simulation's `Port` | A deletion may fail because it has spared a new share of the name. | Bounded: once for each deletion that had no answer, and the old share must then be gone. |
 | `ConnectionHealthTest` | A degraded view counts as up for 10 s instead of 2 s. | The old limit was itself a reported bug. A connected view that stands still must now be down too. |
@@ -38,12 +37,14 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `DirectoryTest`, ids after a force | Any higher id will do, instead of the next. | A force now skips ids. The list of shares is checked too. |
 | `LostHistoryTest.putBack` | The gateways are out of reach until the elections are over. | Otherwise they would stop the groups, and the stories would not meet an unnoticed loss. The demands are unchanged. |
 | `LostFilesTest.logsThatHaveLostTheirOldestSegmentsStopAQuietGroup` | The quiet group has commits and a checkpoint first. | The same demand. It was also run with the old workload, and passes. |
-| `SeedsTest.aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp` | The seed is gone, and `LateFounderTest` tells its story. | The story failed for the same cause, and does not change with the messages. |
+| `SeedsTest.aGroupThatIsAddedAmidFaultsServesOnceAllItsReplicasAreUp` | The seed is gone, and `LateFounderTest` tells its story. | As strict. A seed that fails turns into another story with any new message. The story has the same cause, and a second one holds that a replaced disk still counts as lost. |
 | `DecoderFuzzerTest` and `LeadingTest` | They build their records, headers and messages with the new fields. | The same demands. |
-| The stories of `server/replication` that force a group, and `Storm` | They give the order through `Cluster.force`, which first surveys the logs, as the command does. | The same replicas get it, with the same demands. |
-| `ForcingTest.aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone` | It sets the floor after its move, and is no longer expected to fail. | The directory always does. It fails without the fix. |
-| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It is gone. | Its second order is now refused, as the first has worked. The same story without that order passes. |
-| `LostHistoryTest`, the rollbacks | They also lose the other servers' questions about what those have seen committed. | Those would now stop the groups, which `LateWitnessTest` demands. The stories still test a loss that no store has noticed, with the same assertions. |
+| The stories of `server/replication` that force a group, and `Storm` | They give the order through `Cluster.force`, which first surveys the logs, as the command does. | As strict: the same replicas get the order, and no demand has changed. But the survey also covers `LostFilesTest.aSecondForceThatOnlyAnEmptyReplicaObeysDoesNotUseALostTerm`, which was run without the rule for the terms of those that a replica meets, and now passes without it. |
+| `ForcingTest.aGroupStartsThoughItsOnlyLogNamesVotersThatAreGone` | It sets the floor after its move, and is no longer expected to fail. | As strict. The directory sets the floor with the same command that ends the move, so the old setup could not occur. |
+| `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderAtFirstMissesTheReplicaThatWins` | It is gone. | Rightly removed. The story that stays is the same without the second order, so it demands more. `ForcingTest.anOrderThatIsLostAtFirstIsRepeated` has an order that comes late. |
+| `LostHistoryTest`, the rollbacks | They also lose the other servers' questions about what those have seen committed. | As strict. The stories are about gateways and processes after a loss that no store has noticed, which is the harder case and still occurs. They were also run with the questions let through and a force wherever a group stopped, with 60 seeds, and passed. |
+| `ForkedDirectoryTest.aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon` | It demands that the data group stop, and forces it, before its old assertions. | The old story let a group serve that had lost a commit. The new demand fails without its fix. Not yet read by a second person. |
+| `Storm` and `Cluster.force` | The order carries the floor. A new storm forces under a few kinds of fault, and spares servers that have left a group while any server is down. | The older storms with forces have no such servers, so they play as before. Not yet read by a second person. |
 | `OrdersTest` in `server/cluster` | It gives each era a term. | The same demands. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |

@@ -14,3 +14,5 @@ Reports: none. Harm: lost data. State: fixed.
 
 The bounds on the lists of eras were tried as well, and needed no fix. A group takes no bookmark from a forgotten era on trust (`ErasTest`). A copy of the directory that is older than all 1,024 eras is replaced whole, and its process is closed (`ForkedDirectoryTest.aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon`).
 Such a copy [no longer stops a fork of the directory](former-voters-revive-a-group.md), but its server still stops a data group that has lost commits.
+
+**Review.** A second person read the rule, and ran 1,200 random runs with repeated forces of all groups and a gateway that slept through some. Nothing failed.

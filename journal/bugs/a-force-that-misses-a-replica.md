@@ -13,3 +13,5 @@ So the gateway repeats it for up to 3 s, until each server has confirmed it (`Fo
 
 **Test.** `ForkedDirectoryTest.aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins`, which failed before the fix. Its twin, which gave the order a second time, is gone, as there is then nothing left to force.
 `ForcingTest.aReplicaThatHasRunOnNeedsNoOrderToCountAForcedOne`, `anOrderThatIsLostAtFirstIsRepeated` and `theOperatorHearsOfAServerThatTheOrderNeverReached` are new.
+
+**Review.** A second person read the change, and agrees that the removed story demanded less than the one that stays.

@@ -13,3 +13,5 @@ At its next start, its empty log looked like a disk that had been replaced. One 
 **Cost.** One more flag in the state that each record of the log carries. An added group starts one read of the directory and one fsync later.
 
 **Test.** `LateFounderTest.aFounderThatRestartsBeforeItHasHeardOfItsGroupDoesNotCountAsALostDisk`, which failed before the fix. `itDoesOnceItsDiskHasBeenReplaced` guards the fix itself. The story takes the place of the seed in `SeedsTest`, which any change to a message turns into another story.
+
+**Review.** A second person read the change. A snapshot from between the note and the first term passes for a disk that has lost nothing, but so does [any other snapshot](old-copies-start-a-stopped-group.md), and the same witnesses object to it. 1,200 random runs that add groups amid restarts, new disks and forces left none stopped.
