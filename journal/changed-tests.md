@@ -24,6 +24,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
 | `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | Not yet checked. |
+| `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
+| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | The old floor was the pace of a protocol with one round trip less, which is the fix's recorded cost. The new pace is as strict: it leaves 11% of slack, where the old left 14%. But over 2 s it failed in 2 of 100 shifted starts (33 to 42 commits). It is now taken over 10 s, at the same rate (186 to 201 commits, against 173). Chases are still limited over the first 2 s, and now also over all 10. With a fixed patience the test fails, with 153 chases against 4. |
 
 ## As strict
 
@@ -86,10 +88,11 @@ Not listed are new cases, and changes that only follow a new signature, message 
 |---|---|---|
 | `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | As strict. It injects no fault, so it used the proxies for nothing. Its workload, its limits and its demand of no election in any group are unchanged. It was run, and passes. |
 | `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | As strict. The old setup raced the leader's stepping down, and a refusal was then right. The loss begins before the part is delivered, and no demand or limit has changed. In a run, the gateway was the same server as under the old rule. |
-| `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | Not yet read by a second person. It passed 1,001 runs, and fails without its fix. |
+| `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | It passed 1,001 runs, and fails without its fix. A second person agrees that the old order raced. The new one alone would also accept bookmarks from the old session, so it now demands a new dial too. |
 | `BoundedMemoryTest`, steady overwrites | It pauses 50 ms between bursts. Without that, history overshot to 99% of its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). All its checks stay, and it now also demands that history stops below two thirds of the heap. |
 | The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
-| Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. |
+| Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. Both wait 90 s for one status without an overload, and one is shown for 5 s after a refusal. So a busy machine fails them only if it refuses calls at least every 5 s for 90 s without faults, which in CI is at 90 calls a second or with no load. |
 | The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. |
+| The gateway's `Scene` | Its stores ignore a lane's warning. No assertion changed. |
 | The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |

@@ -18,4 +18,6 @@ The gaps between pauses used to double, and now stay at 26 s. A pause every 6.5 
 
 **Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` is expected to fail.
 
+**Review.** A second person read the Java side of the fix and the expected failure, and found no fault. The stricter check of torture has its [verdict](../changed-tests.md).
+
 **For users.** Callers that at once repeat each call that is refused as overloaded can keep the refusals going for up to 26 s. The cluster works at full speed meanwhile.

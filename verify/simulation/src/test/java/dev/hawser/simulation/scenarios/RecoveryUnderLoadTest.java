@@ -53,9 +53,12 @@ class RecoveryUnderLoadTest {
         List<Long> chases = timesOf(message -> message instanceof ToGroup.Detour);
         story.passMillis(2_000);
 
-        // A call may take 400 ms, and 60 ms more for the time round before its attempt.
-        assertThat(writers.commits()).isGreaterThan(8 * 2_000 / 460);
         assertThat(chases.size()).isLessThan(writers.commits() / 10);
+        // The writers commit in waves, so their pace is taken over a longer time.
+        story.passMillis(8_000);
+        assertThat(chases.size()).isLessThan(writers.commits() / 10);
+        // A call may take 400 ms, and 60 ms more for the time round before its attempt.
+        assertThat(writers.commits()).isGreaterThan(8 * 10_000 / 460);
     }
 
     private static void writeBlob(Writer writer, Transaction tx, int key) {
