@@ -17,11 +17,11 @@ It leaves out old or empty disks and new stores, and each of the three broke the
 If one call returns on one side of such a cut and another begins on the other, no message has passed between them. The second side then acts the same whatever time the first got, so only agreeing clocks, or stopping a side that may have healthy groups, can order their **times**.
 The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that drift apart by more than the gap between the two calls.
 
-**Views** are spared all the same. While the cut lasts, no gateway has both groups. One that reaches both sides also passes messages between them, so nobody lacks a majority. A share that was set aside comes back above a fresh round.
-That left a cut too short for that, after which a console did show the second commit without the first. Now a view whose group is heard again after 0.7 s of silence moves on only above a fresh round of all its groups (`HealedCuts`).
-A view can still go wrong if both calls fall into the round trip in which the cut heals, or if its gateway hears both sides but cannot pass messages on. To close that, every frame would need a round that began after all its entries came, and under a steady load there is no such moment.
+**Views** are mostly spared all the same. A gateway that reaches both sides passes messages between them, so nobody lacks a majority. At any other, a view stands still once one of its groups has answered no question for 0.7 s,
+and then moves on only above a fresh round of all its groups (`HealedCuts`). A share that was set aside comes back above a fresh round too. A process may itself reach both sides, so its shortcuts move no view that is over 0.75 s old.
+A view can still go wrong while its gateway has answers from both sides and a lane still lacks a majority: in the moment in which a cut heals, or if that gateway cannot pass messages on. Its questions then carry the clocks across ten times a second, so it takes a leap or a lag of a clock within that time.
 
-**Cost.** The peers' protocol has four new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
+**Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
 | | Without | With |
 |---|---|---|
@@ -34,10 +34,21 @@ A view can still go wrong if both calls fall into the round trip in which the cu
 | The same beside a group that is 10 ms late | 865 | 816 |
 
 These are of the first version. In it, commits across groups also cost a hot key 9% of its handoffs, as they raised its group's stamps. They now raise only its proposals, and cost under 3%.
-If half of the stores are lost at once, the groups that survive wait once, for a second. After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round.
+If half of the stores are lost at once, the groups that survive wait once, for a second. After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
-**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart and a healed cut each failed without their own rule, and `thoughNoMessageCanPassBetweenTheirSides` is expected to fail.
+**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart and a healed cut each failed without their own rule, and four are expected to fail: times across a total cut and after a lost disk in one, and the two views above.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 One limit on speed in `RecoveryUnderLoadTest` [was lowered](../changed-tests.md).
 
-**For users.** While a partition cuts a gateway off from half of the stores or more, commits on its two sides are ordered by the servers' clocks. If those drift apart, a later commit can get the earlier time, and as the cut heals a snapshot could show it first.
+**Review.** A second person read every road to a verdict in both clients, and found none that passes by the rounds, and no time of a client's that reaches a clock. Four stories in `OrderOfTimesTest` broke the fix. Each failed first, and is mended.
+
+- *With clocks that agree,* a later commit got the earlier time. A gateway without a majority went on alone while its store still answered the others, who therefore let a hot group stamp in the past. Now it warns the stores first, and their answers pass that on. An answer also counts as fresh by its question's age, which has no story of its own.
+- *A cut that works one way* showed the later commit alone, as the far side's feed counted as the end of its silence. Now only an answer does.
+- *A process that reaches both sides* made such a view out of a shortcut and an excerpt. Both clients now have the limit on age (`shortcuts.test.ts` for TypeScript).
+- *A store that could not save its time* answered no rounds, and yet was ready and reported nothing. With one store, that would stop all commits. It now reports a failed disk.
+
+The reviewer agrees that the **times** across a total cut can be given up. A side that hears nothing acts the same whatever the other has done, and the same holds for a lost disk or a removal there. Where every group has a replica on every store, such a side has no healthy group anyway.
+That argument does not cover **views**, which have something left to try. Leaders could pass the warning on in their answers, and a view could stand still until it has ended. That should cure the moment of healing. For a gateway that cannot relay, it would stop healthy views for as long as any lane lacks a majority.
+`HealedCuts` does not wait for a second silence that ends before the first has had its frame. One story tried that, and got no wrong view. The deletion of a share is no commit, and has no place in this order.
+
+**For users.** While a gateway hears from no majority of the stores, as in a partition, its commits are ordered against others by the servers' clocks: if those drift apart or leap, a later commit can get the earlier time, and a snapshot can show it first as the cut heals, or at a gateway that hears both sides but cannot relay.

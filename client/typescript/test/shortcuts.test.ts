@@ -495,15 +495,29 @@ describe('two sessions and two histories', () => {
     expect(leader.isLinked).toBe(true);
   });
 
+  test('a shortcut moves no view that is old, as it may lead to the other side of a cut', async () => {
+    const { gateway, leader, time, counts } = await hotYard();
+    await gateway.say(berthThrough(110));
+    await pass(800);
+
+    await leader.say(add(YARD, 102), end(102));
+    expect(time()).toBe(100);
+
+    await gateway.say(end(101, gateway.lastProbe));
+    expect([time(), counts()]).toEqual([102, [1, 0]]);
+  });
+
   test("a main session that enters another era unaware of a shortcut's bookmark is replaced", async () => {
     const { gateway, leader, time } = await hotYard();
     await gateway.say(wire.bookmark(7n, 90), berthThrough(110));
     await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102));
 
     gateway.takeAll('bookmarks');
+    const { dials } = gateway;
     await gateway.say(wire.bookmark(9n, 200), add(YARD, 120), end(120));
     await pass(1_000);
 
+    expect(gateway.dials).toBeGreaterThan(dials);
     expect(time()).toBe(102);
     expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100 }]);
   });

@@ -158,6 +158,11 @@ export class Views {
     if (!this.isHeldBack && !this.#wouldLoseAllShares) this.#publish();
   }
 
+  /** The age of the received view, which may not be published yet. */
+  get receivedAgeMs(): number {
+    return this.#freshAt.elapsedMs();
+  }
+
   /** The last shares are set aside only to make way for an open, which may yet fail. */
   get #wouldLoseAllShares(): boolean {
     const isUnavailable = (share: number) => this.#unavailable.has(share);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class ClockFile {
     private final Disk disk;
     private final Loop diskLoop;
     private final AtomicBoolean saving = new AtomicBoolean();
+    private volatile @Nullable String failure;
     private int nextSlot;
     private boolean named;
 
@@ -55,15 +57,24 @@ final class ClockFile {
             diskLoop.execute(() -> {
                 try {
                     write(time);
+                    failure = null;
                     saving.set(false);
                     onSaved.run();
-                } catch (IOException failure) {
-                    // The write-ahead log reports a disk that has failed.
-                    LOG.debug("Cannot save the time", failure);
+                } catch (IOException cause) {
+                    if (failure == null) {
+                        LOG.error("Cannot save the time, so this store will answer no time rounds until it can", cause);
+                    }
+                    failure = cause.toString();
                     saving.set(false);
                 }
             });
         }
+    }
+
+    /** Returns why the last save has failed, or null. Any thread may ask. */
+    @Nullable
+    String failure() {
+        return failure;
     }
 
     private void write(long time) throws IOException {

@@ -409,7 +409,8 @@ public final class Server {
     }
 
     private @Nullable String diskFailure() {
-        return logFailure != null ? logFailure : control.copy().saveFailure();
+        String failure = logFailure != null ? logFailure : control.copy().saveFailure();
+        return failure != null ? failure : timekeeper.saveFailure();
     }
 
     private void forceRejoin(int gateway, Outage outage) {

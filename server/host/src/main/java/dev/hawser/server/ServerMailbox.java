@@ -34,6 +34,8 @@ record ServerMailbox(
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.AskTime ask) {
             timekeeper.onAskTime(from, ask);
+        } else if (message instanceof ToServer.LackingMajority) {
+            timekeeper.onWarning();
         } else if (message instanceof ToServer.AskClock ask) {
             timekeeper.onAskClock(from, ask);
         } else if (message instanceof ToServer.ClockShown shown) {

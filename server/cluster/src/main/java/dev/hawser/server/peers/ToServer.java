@@ -269,6 +269,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Warns a store that a lane may soon confirm commits of which no majority has been told. It is repeated for as long as that holds. */
+    record LackingMajority() implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(73);
+        }
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -316,6 +324,7 @@ public sealed interface ToServer extends Message {
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
             case 71 -> new AskClock(in.readLong());
             case 72 -> new ClockShown(in.readLong(), in.readVarint());
+            case 73 -> new LackingMajority();
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

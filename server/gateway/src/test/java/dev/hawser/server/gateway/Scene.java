@@ -179,7 +179,9 @@ final class Scene implements Mesh {
         in.readLong();
         while (in.hasMore()) {
             if (to.kind() == Mailbox.Kind.SERVER) {
-                answer(to.server(), (ToServer.AskTime) ToServer.read(in));
+                if (ToServer.read(in) instanceof ToServer.AskTime ask) {
+                    answer(to.server(), ask);
+                }
                 continue;
             }
             ToGroup message = ToGroup.read(in);
@@ -191,7 +193,7 @@ final class Scene implements Mesh {
         if (!silentStores.contains(store)) {
             var parcel = new ByteWriter().writeLong(0);
             long time = storeTimes.merge(store, ask.time(), Math::max);
-            new ToLane.TimeKept(ask.round(), time).write(parcel);
+            new ToLane.TimeKept(ask.round(), time, false).write(parcel);
             loop.execute(() ->
                     Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }

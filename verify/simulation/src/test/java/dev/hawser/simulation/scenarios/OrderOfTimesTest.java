@@ -3,12 +3,15 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
-import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.ArrayList;
@@ -87,6 +90,19 @@ class OrderOfTimesTest {
         assertThat(commit(beside, "share0")).isGreaterThan(earlier);
     }
 
+    /** The clocks agree here. The first store answers the others promptly, but goes on without them, as it does while a cut heals. */
+    @Test
+    void thoughOnlyTheFirstGatewayLacksAMajorityAndTheSecondShareIsHot() {
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(50));
+        loseAnswersTo(ahead);
+        heatSecondShare();
+
+        for (int round = 0; round < 20; round++) {
+            long earlier = commit(first, "share2");
+            assertThat(commit(second, "share1")).isGreaterThan(earlier);
+        }
+    }
+
     @Test
     void andNeitherWaitsForAGroupThatIsLost() {
         third.cutPower();
@@ -113,6 +129,22 @@ class OrderOfTimesTest {
     }
 
     @Test
+    void aStoreThatCannotSaveItsTimeSaysSoUntilItCanAgain() {
+        SimulatedServer spare = story.cluster.addServer(true, false);
+        spare.start();
+        story.cluster.awaitReady();
+
+        spare.disk().setAilment(SimulatedDisk.Ailment.FAILING_SYNC);
+        story.passMillis(1_500);
+        assertThat(spare.isReady()).isFalse();
+        assertThat(story.await(spare.report()).diskFailure()).isNotNull();
+
+        spare.disk().setAilment(SimulatedDisk.Ailment.NONE);
+        story.passMillis(1_500);
+        assertThat(spare.isReady()).isTrue();
+    }
+
+    @Test
     void aGroupThatOutlivesMostStoresWaitsForThemOnlyOnce() {
         third.cutPower();
         behind.cutPower();
@@ -135,13 +167,26 @@ class OrderOfTimesTest {
         assertThat(commit(second, "share1")).isGreaterThan(earlier);
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void thoughOfTheTwoStoresThatWereToldOneIsCutOffAndOneHasLostItsDisk() {
+        story.cluster.network().partition(ahead.host()::equals, behind.host()::equals);
+        Runnable mend = story.cluster.network().partition(third.host()::equals, behind.host()::equals);
+        long earlier = commitAfterALeap();
+
+        story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
+        third.swapDisk(new SimulatedDisk(new Dice(1)));
+        mend.run();
+        third.start();
+
+        assertThat(commit(second, "share1")).isGreaterThan(earlier);
+    }
+
     /** The times are in the wrong order, as above. A short cut ends before the console sets a share aside. */
     @ParameterizedTest
     @CsvSource({"0, false", "5000, false", "0, true", "5000, true"})
     void butNoViewShowsThatOnceTheCutHasHealed(int longerMillis, boolean watchesOnTheFirstSide) {
-        SimulatedClient console = connect(watchesOnTheFirstSide ? ahead : behind, "share1", "share2");
-        List<Snapshot> seen = new ArrayList<>();
-        console.hawser().watch(Runnable::run, (snapshot, changes) -> seen.add(snapshot));
+        List<List<Long>> seen = watchAt(watchesOnTheFirstSide ? ahead : behind);
         Runnable mend = story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
         commitAfterALeap();
         commit(second, "share1");
@@ -152,18 +197,129 @@ class OrderOfTimesTest {
         mend.run();
         story.passMillis(3_000);
 
-        assertThat(seen)
-                .filteredOn(snapshot -> snapshot.unavailableShares().isEmpty())
-                .map(snapshot -> List.of(
+        assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
+    }
+
+    /** The console's gateway hears the second side all the time, but nothing of the first reaches that. */
+    @Test
+    void norWhileTheCutWorksOnlyOneWay() {
+        List<List<Long>> seen = watchAt(ahead);
+        Runnable mend = story.cluster.network().cut(ahead.host()::equals, SimulatedServer::isServer);
+        commitAfterASmallLeap();
+        commit(second, "share1");
+        story.passMillis(200);
+
+        mend.run();
+        story.passMillis(3_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
+    }
+
+    /** The console has the hot share by a shortcut from the second side, and the other share from its gateway on the first. */
+    @Test
+    void norToAProcessThatReachesBothSides() {
+        heatSecondShare();
+        var console = new Writer(story, List.of("share1", "share2"), List.of(ahead));
+        console.repeat("storm", tx -> console.rewrite(tx, "share1", "hot"));
+        List<List<Long>> seen = watch(console.client);
+        story.passMillis(500);
+        Runnable mend = story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
+        story.cluster.jumpClock(ahead.process(), Micros.ofMillis(500));
+        commit(first, "share2");
+        commit(second, "share1");
+        story.passMillis(200);
+
+        mend.run();
+        story.passMillis(1_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
+    }
+
+    /** The first store's gateway already hears the second side again, but its time rounds still go on without that. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void norIfAClockLeapsInTheMomentInWhichItHeals() {
+        List<List<Long>> seen = watchAt(ahead);
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(200));
+        loseAnswersTo(ahead);
+        story.await(first.hawser()
+                .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
+
+        commitAfterASmallLeap();
+        commit(second, "share1");
+        story.passMillis(1_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    /** Each side has gone on alone, and hears of the other's clock only by way of the console's gateway. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void norIfAClockLeapsWhileAGatewayHearsBothSidesButPassesNothingOn() {
+        SimulatedServer between = story.cluster.addServer(false, true);
+        between.start();
+        story.cluster.awaitReady();
+        List<List<Long>> seen = watchAt(between);
+        story.cluster.network().partition(ahead.host()::equals, Set.of(behind.host(), third.host())::contains);
+        // A parcel that is passed on begins with its sender's id, negated.
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.kind() == Mailbox.Kind.RAFT || new ByteReader(parcel).readLong() >= 0);
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(200));
+        story.await(first.hawser()
+                .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
+
+        commitAfterALeap();
+        commit(second, "share1");
+        story.passMillis(1_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    private List<List<Long>> watchAt(SimulatedServer gateway) {
+        return watch(connect(gateway, "share1", "share2"));
+    }
+
+    /** Returns the counts of the first and the second process in each whole snapshot from now on. */
+    private static List<List<Long>> watch(SimulatedClient console) {
+        List<List<Long>> seen = new ArrayList<>();
+        console.hawser().watch(Runnable::run, (snapshot, changes) -> {
+            if (snapshot.unavailableShares().isEmpty()) {
+                seen.add(List.of(
                         console.share("share2").counter("n").get(snapshot),
-                        console.share("share1").counter("n").get(snapshot)))
-                .doesNotContain(List.of(0L, 1L))
-                .endsWith(List.of(1L, 1L));
+                        console.share("share1").counter("n").get(snapshot)));
+            }
+        });
+        return seen;
+    }
+
+    /** Loses what the other stores answer to this one's time rounds. */
+    private void loseAnswersTo(SimulatedServer store) {
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> from == store.id()
+                        || to.server() != store.id()
+                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToLane.TimeKept.class::isInstance));
+    }
+
+    /** Has the second process's group stamp its batches in the past. */
+    private void heatSecondShare() {
+        story.cluster.meshes().makeLate(third.id(), Micros.ofMillis(10));
+        for (int count = 0; count < 8; count++) {
+            var writer = new Writer(story, List.of("share0", "share1"), List.of(behind));
+            writer.repeat("storm", tx -> writer.rewrite(tx, "share1", "hot"));
+        }
     }
 
     private long commitAfterALeap() {
         story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(10));
         return commit(first, "share2");
+    }
+
+    /** The first store's gateway would take a long leap for a long silence of the others. */
+    private void commitAfterASmallLeap() {
+        story.cluster.jumpClock(ahead.process(), Micros.ofMillis(100));
+        commit(first, "share2");
     }
 
     private SimulatedClient connect(SimulatedServer gateway, String... shares) {

@@ -7,8 +7,9 @@ import dev.hawser.server.gateway.lane.Routes;
  * Takes one session's view across the times of a partition in one step.
  *
  * <p>The commits on the two sides of a cut may have times against their order in real time, so a view among them could hold a later one
- * without an earlier one. When a group is heard again after a long silence, the next view must therefore pass the answers of all the
- * session's groups to a round that began after that. It then holds all that was confirmed during the cut.
+ * without an earlier one. So a view stands still while one of its groups has long answered no question, whatever else of that group
+ * arrives. When it answers again, the next view must pass the answers of all the session's groups to a round that began after that. It
+ * then holds all that was confirmed during the cut.
  */
 final class HealedCuts {
     private final Routes routes;
@@ -25,6 +26,9 @@ final class HealedCuts {
 
     /** Returns the lowest view that may come next, or {@link GroupProgress#UNKNOWN}. It must be read after the closed times. */
     long lowestView() {
+        if (isAnySilent()) {
+            return GroupProgress.UNKNOWN;
+        }
         if (!isAnyAhead()) {
             awaitedRound = 0;
             return 0;
@@ -48,7 +52,16 @@ final class HealedCuts {
 
     /** Tells whether the view has yet to be taken across a cut. */
     boolean isAnyAhead() {
-        return roundAtLastReturn() > passedRound;
+        return isAnySilent() || roundAtLastReturn() > passedRound;
+    }
+
+    private boolean isAnySilent() {
+        for (GroupProgress group : open.groups()) {
+            if (group.isSilent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long roundAtLastReturn() {

@@ -29,6 +29,7 @@ public final class GroupProgress {
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
     private volatile long roundAtReturn;
+    private volatile boolean silent;
     private long silentSinceMicros = Long.MAX_VALUE;
     private long highestAskedRound;
     private long highestHeardRound;
@@ -113,15 +114,28 @@ public final class GroupProgress {
         silentSinceMicros = Math.min(silentSinceMicros, nowMicros);
     }
 
-    /** Must precede the taking of any message. If a question from before the given moment has met only silence, the group returns. */
-    void onMessage(long longAgoMicros, long round) {
+    /** Must precede the taking of any message. The group is silent if it was asked before the given moment, and has not answered since. */
+    void checkSilence(long longAgoMicros) {
         if (silentSinceMicros < longAgoMicros) {
+            silent = true;
+        }
+    }
+
+    /** Only an answer ends a silence. A feed does not show that the group hears this side. */
+    void endSilence(long round) {
+        if (silent) {
             roundAtReturn = round;
+            silent = false;
         }
         silentSinceMicros = Long.MAX_VALUE;
     }
 
-    /** Returns the last round that had begun when the group was last heard after a long silence, or 0. */
+    /** Tells whether the group has long answered no question. It must be read before {@link #roundAtReturn}. */
+    public boolean isSilent() {
+        return silent;
+    }
+
+    /** Returns the last round that had begun when the group's last silence ended, or 0. */
     public long roundAtReturn() {
         return roundAtReturn;
     }
