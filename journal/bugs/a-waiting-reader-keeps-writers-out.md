@@ -7,10 +7,13 @@ The other share's only writer had no commit in 30 s.
 
 **Cause.** A turn holds others off while it waits at the front of a queue, or is ready in only some of its groups. The [limits on readers](readers-keep-writers-out.md) counted only from its grant, and the identity decided when that came.
 
-**Fix.** A turn that claims a share which its identity may only read, and that has waited half a second, keeps only its claims on the share on which it has lost. If it may write that share, it keeps all that it may write. It keeps its rank. Both clients name the share of their latest loss first.
-So it then either holds off no other share's writers, or waits for nothing that its identity controls. The pause after an old rank now also pays for that first half second, if the turn is in several shares or is withdrawn.
+**Fix.** A turn that claims a share which its identity may only read, and that has waited 3 s, keeps only its claims on the share on which it has lost. If it may write that share, it keeps all that it may write. It keeps its rank. Both clients name the share of their latest loss first.
+So it then either holds off no other share's writers, or waits for nothing that its identity controls. The pause after an old rank now also pays for those 3 s, if the turn is in several shares or is withdrawn.
 
-**Cost.** A transaction that is contested on both sides, in queues of over half a second, may lose turns until it gets its identity's old rank. A hostile reader can make a commit wait for about a second. No format changes.
+**Cost.** A hostile reader can still make a commit wait for about 3.5 s. No format changes.
+An honest transaction pays if it reads a busy object that it may only read, writes another busy one, and waits over 3 s. It then loses turns until it happens to get its identity's old rank.
+With 25 such writers and 25 rivals, all with bodies of 100 ms, they made 106 commits in a minute instead of 227. Of their calls 87 ran out of time instead of one, and the unluckiest had no commit. With bodies of 30 ms no call failed.
+A limit of half a second was tried first, and failed calls with those too. To spare such transactions, a leader would have to tell whose doing a wait is.
 
 **Test.** `TurnTakingTest.aReadersTurnThatWaitsLongLetsGoOfTheSideOnWhichItHasNotLost` and `aReadersOldRankIsPaidForThoughItsTurnIsWithdrawnBeforeItComes`, which failed before the fix, as did `ContentionTest.aTurnNamesFirstTheShareOfItsLatestLoss`.
-On a real server the writer now had 212 commits in 30 s, with gaps of 1.1 s at most. When the turn was withdrawn every 0.4 s, it had 70, with gaps of 0.8 s.
+On a real server the writer now had 59 commits in 30 s, with gaps of 3.6 s at most. When the turn was withdrawn every 2.5 s, it had 12, with gaps of 2.5 s.

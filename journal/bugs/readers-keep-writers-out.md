@@ -8,7 +8,7 @@ Reports: X12. Harm: security. State: fixed.
 
 **Fix.** Work on a share that its identity may only read is ranked at most 100 ms back, so it cannot pass a writer who has waited longer. One turn of the identity at a time may keep an older rank, on the whole gateway and for a twentieth of the time. No turn is refused for this, as many honest processes may share an identity.
 
-**Cost.** Such processes mostly lose their place when they have to queue again. A hostile reader can still make each commit wait for turns that were asked for before it, which last half a second at most, after as long a wait.
+**Cost.** Such processes mostly lose their place when they have to queue again. A hostile reader can still make each commit wait for turns that were asked for before it, which last half a second at most, after a wait of up to 3 s.
 
 **Test.** `TurnTakingTest.anIdentityThatMayOnlyReadGoesAheadOfWaitingWritersOnlyNowAndThen` and `anAttemptThatUsesAShareWhichItMayOnlyReadHasNoOldRank`, which failed before the fix. On real processes the writer now had 54 commits in 15 s, with gaps of 0.3 s at most.
 

@@ -288,7 +288,7 @@ class TurnTakingTest {
         ScriptedLeader kept = hasLostOnItsOwn ? scene.second : scene.first;
         ScriptedLeader dropped = hasLostOnItsOwn ? scene.first : scene.second;
 
-        scene.runMillis(600);
+        scene.runMillis(3_100);
         ready(scene.first, id, 0);
         assertThat(reader.take(TurnGranted.class)).hasSize(hasLostOnItsOwn ? 0 : 1);
         assertThat(dropped.take(LeaveTurn.class)).isNotEmpty();
@@ -300,6 +300,19 @@ class TurnTakingTest {
         assertThat(dropped.take(QueueForTurn.class)).isEmpty();
         assertThat(ranksHeardBy(kept)).containsOnly(rank);
         assertThat(reader.take(TurnGranted.class)).hasSize(hasLostOnItsOwn ? 1 : 0);
+    }
+
+    @Test
+    void aReadersTurnKeepsAllItsClaimsThroughAnOrdinaryQueue() {
+        ScriptedProcess reader = readerWhoWritesTheBerth();
+        TxId id = ask(reader, 5, yard, berth);
+        scene.runMillis(2_500);
+
+        ready(scene.first, id, 0);
+        assertThat(reader.take(TurnGranted.class)).isEmpty();
+        ready(scene.second, id, 0);
+
+        reader.takeOne(TurnGranted.class);
     }
 
     @Test
