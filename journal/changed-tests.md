@@ -96,3 +96,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. |
 | The gateway's `Scene` | Its stores ignore a lane's warning. No assertion changed. |
 | The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |
+| `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |

@@ -12,4 +12,4 @@ Reports: B1. Harm: wrong answer. State: fixed.
 
 **Test.** `stale-copies.test.ts`, "after a long pause nothing is sent until the time is known" and "a call that has long waited for a change", which failed before the fix. The report had no reproduction for TypeScript.
 
-**Review.** A second person showed that `newTransactionId` still gave an expired id just after a pause. It now estimates the time, [as Java does](id-is-born-expired.md). It also keeps 250,000 unused ids as Java does, where the 10,001st made the first count as used. Two tests in `stale-copies.test.ts` failed before those fixes.
+**Review.** A second person showed that `newTransactionId` still gave an expired id just after a pause. It now throws then, [as Java does](an-id-is-born-in-the-future.md). It also keeps 250,000 unused ids as Java does, where the 10,001st made the first count as used. Two tests in `stale-copies.test.ts` failed before those fixes.

@@ -6,10 +6,10 @@ Reports: B1. Harm: broken promise. State: fixed.
 
 **Cause.** An id is born at the last time that its process has heard of, and never changed.
 
-**Fix.** Nothing is sent while the last answered probe is over a minute old. An id that the library made, and that has aged by a minute, is replaced before an attempt, and the body runs again. An id that the application gave never changes, so just after such a pause `newTransactionId` waits for the next pulse. Where it cannot, it estimates the time.
+**Fix.** Nothing is sent while the last answered probe is over a minute old. An id that the library made, and that has aged by a minute, is replaced before an attempt, and the body runs again. An id that the application gave never changes, so just after such a pause `newTransactionId` waits for the next pulse. It gives no id if it has not heard the time for four minutes.
 
 **Cost.** `Transaction.id()` may differ between runs. A call after a long pause or wait runs once more.
 
 **Test.** `StaleBirthTest`, the first reproduction, and `MintingAfterAPauseTest`, all of which failed before the fix.
 
-**Review.** A second person showed that `newTransactionId` still gave an expired id where it could not wait. It now adds what the process's clocks have measured to the last time heard, under an origin of its own. If a clock was set over half an hour ahead, that one id is refused as `INVALID` and never sent. `MintingAfterAPauseTest.oneThatCannotWaitIsBornAtAnEstimateOfIt` and `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` failed before their fixes.
+**Review.** A second person showed that `newTransactionId` still gave an expired id where it could not wait. The first remedy estimated the time, which [was a bug of its own](an-id-is-born-in-the-future.md). `MintingAfterAPauseTest.oneThatCannotWaitIsNotGivenOut` now holds that case.

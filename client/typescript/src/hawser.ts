@@ -225,7 +225,10 @@ export class Hawser {
     return this.#engine.calls.run(body, { ...options, deadlineMs });
   }
 
-  /** Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. Outcomes are kept from now on. */
+  /**
+   * Returns an id to store before its transaction is run, so that the outcome can be resolved after a crash. Outcomes are kept from now on.
+   * It throws a `RefusedError` as unavailable if the cluster's time has not been heard for four minutes, as just after a laptop has woken.
+   */
   newTransactionId(): TransactionId {
     const { ids, connection } = this.#engine;
     return ids.mintForLater(connection.clusterTime);

@@ -136,36 +136,33 @@ test('a call that has long waited for a change is sent under a new id', async ()
   expect(parseId(gateway.sent('submit')[0]!.id).birth).toBeGreaterThanOrEqual(now);
 });
 
-test('an id that the application takes just after a long pause is born at an estimate of the time', async () => {
+test('no id is given out after a long pause, or a jump of the clock, until the time is known', async () => {
   const { hawser } = await ScriptedGateway.start();
   vi.setSystemTime(Date.now() + 2 * HOUR_MS);
 
-  const [first, second] = [hawser.newTransactionId(), hawser.newTransactionId()];
-
-  expect(first).not.toBe(second);
-  expect(parseId(first).birth / 1000).toBeGreaterThan(2 * HOUR_MS - 61_000);
-  expect(parseId(first).birth / 1000).toBeLessThan(2 * HOUR_MS);
+  expect(() => hawser.newTransactionId()).toThrow(expect.objectContaining({ reason: 'unavailable' }));
 });
 
-test('such an id can be used at once', async () => {
+test('an id that is taken once the time is known can be used', async () => {
   const { gateway, hawser, ship } = await ScriptedGateway.start();
   const now = 2 * HOUR_MS * 1000;
   vi.setSystemTime(Date.now() + 2 * HOUR_MS);
-  const id = hawser.newTransactionId();
-  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id });
-
   await pass(250);
   await gateway.pulseAt(now, gateway.lastProbe);
+
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id });
   await pass(250);
   await gateway.commitAll([id], now + 1);
 
+  expect(parseId(id).birth).toBe(now);
   expect(await outcome).toMatchObject({ status: 'committed', id });
 });
 
 test('a clock that was set ahead spoils no later id', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   vi.setSystemTime(Date.now() + 2 * HOUR_MS);
-  hawser.newTransactionId();
+  expect(() => hawser.newTransactionId()).toThrow();
 
   await pass(250);
   await gateway.pulseAt(500, gateway.lastProbe);
@@ -173,17 +170,13 @@ test('a clock that was set ahead spoils no later id', async () => {
   expect(parseId(hawser.newTransactionId()).birth).toBe(500);
 });
 
-test('the id that such a clock has made is refused, and never sent', async () => {
-  const { gateway, hawser, ship } = await ScriptedGateway.start();
-  vi.setSystemTime(Date.now() + 2 * HOUR_MS);
-  const outcome = hawser.tryTransact((tx) => ship.put(tx, 'a', 'box'), { id: hawser.newTransactionId() });
-
+test('after a few minutes without news an id is born at the last time heard', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
   await pass(250);
   await gateway.pulseAt(500, gateway.lastProbe);
-  await pass(250);
+  vi.setSystemTime(Date.now() + 200_000);
 
-  expect(gateway.sent('submit')).toEqual([]);
-  expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
+  expect(parseId(hawser.newTransactionId()).birth).toBe(500);
 });
 
 test('an id is still unused after many more have been made', async () => {

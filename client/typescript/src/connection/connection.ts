@@ -52,7 +52,7 @@ const ROUND_TRIPS_TO_DIAL = 5;
 const SETTLED_TICKS = 4;
 const LEAST_PROBE_GAP_MS = 20;
 /** A new id is born at the latest time that the process has heard of, and ids expire. */
-export const OLDEST_NEWS_OF_TIME_MS = 60_000;
+const OLDEST_NEWS_OF_TIME_MS = 60_000;
 /** So many ids leave a hello room for any usual token. */
 const MAX_NAMED_SHARES = 2048;
 

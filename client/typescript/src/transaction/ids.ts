@@ -1,10 +1,14 @@
-import { type ClusterTime, OLDEST_NEWS_OF_TIME_MS } from '../connection/connection.js';
+import type { ClusterTime } from '../connection/connection.js';
+import { RefusedError } from '../errors.js';
+import { refused } from '../outcomes.js';
 import { formatId, parseId, type TransactionId } from '../wire/id.js';
 
 const MAX_UNUSED = 250_000;
 const MAX_REMEMBERED = 10_000;
 const FAR_AHEAD_MICROS = 30 * 60e6;
 const ORIGIN_GAP_MS = 10_000;
+/** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
+const USABLE_MS = 4 * 60_000;
 
 /**
  * Mints ids, and says how far their outcomes have been heard.
@@ -24,7 +28,6 @@ export class Ids {
   #nextOriginAtMs = -Infinity;
   #lastBirth = 0;
   #loggedTime = 0;
-  #lastEstimate: { from: ClusterTime; origin: bigint; birth: number } | undefined;
 
   onWelcome(owner: number): void {
     if (owner === this.#owner) return;
@@ -50,23 +53,18 @@ export class Ids {
     return formatId({ owner: this.#owner, origin: this.#origin, birth: this.#lastBirth });
   }
 
-  /** Mints an id for the application to bring back with a transaction. */
+  /**
+   * Mints an id for the application to bring back with a transaction. Its birth is never estimated: this process's clocks may jump, and
+   * the cluster's time stands still while all its servers are down.
+   */
   mintForLater(heard: ClusterTime): TransactionId {
-    const unheardMs = Math.floor(heard.askedAt.elapsedMs() - OLDEST_NEWS_OF_TIME_MS);
-    const id = unheardMs > 0 ? this.#mintByEstimate(heard, heard.time + unheardMs * 1000) : this.mint();
+    if (heard.askedAt.elapsedMs() > USABLE_MS) {
+      const why = "No id can be made, as this process has not heard the cluster's time for four minutes, by its own clocks.";
+      throw new RefusedError(refused('unavailable', why));
+    }
+    const id = this.mint();
     remember(this.#unused, id, MAX_UNUSED);
     return id;
-  }
-
-  /**
-   * Adds what this process's clocks have measured to a time that is old. They may have been set ahead, and births must rise within an
-   * origin. So the estimates from one time have an origin of their own, and cannot spoil later ids.
-   */
-  #mintByEstimate(from: ClusterTime, time: number): TransactionId {
-    const last = this.#lastEstimate?.from === from ? this.#lastEstimate : { origin: this.#drawOrigin(), birth: 0 };
-    const [origin, birth] = [last.origin, Math.max(time, last.birth + 1)];
-    this.#lastEstimate = { from, origin, birth };
-    return formatId({ owner: this.#owner, origin, birth });
   }
 
   /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
@@ -74,7 +72,7 @@ export class Ids {
     return this.isOwn(id) ? this.#unused.delete(id) : !this.liesFarAhead(id) && remember(this.#usedForOthers, id);
   }
 
-  /** A gateway ends the session that sends an id from the far future, as a mistyped one may be, or one from a wrong estimate. */
+  /** A gateway ends the session that sends an id from the far future, as a mistyped one may be. */
   liesFarAhead(id: TransactionId): boolean {
     return parseId(id).birth - this.#loggedTime > FAR_AHEAD_MICROS;
   }

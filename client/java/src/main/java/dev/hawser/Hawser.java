@@ -175,7 +175,9 @@ public interface Hawser extends AutoCloseable {
      * Mints an id without asking the cluster, so that it can be stored before {@linkplain TransactionOptions#withId its
      * transaction} starts. It serves one transaction, which should start soon: outcomes are kept from the id's birth.
      * Just after the process has been paused for over a minute, this waits a moment to hear the cluster's time.
-     * If it cannot, as while the process is cut off, it estimates that time by the process's own clocks.
+     *
+     * @throws UnavailableException if the process has not heard that time for four minutes, by either of its clocks, and does not within
+     *     five seconds. A thread that must not block does not wait
      */
     TransactionId newTransactionId();
 

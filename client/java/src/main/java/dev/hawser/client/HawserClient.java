@@ -220,10 +220,10 @@ public final class HawserClient implements Hawser {
 
     @Override
     public TransactionId newTransactionId() {
-        // After a long pause the cluster's time can only be estimated, unless a pulse comes and tells it.
+        // After a long pause the cluster's time is not known, until a pulse comes and tells it.
         long untilMicros = loop.nowMicros() + WAIT_FOR_TIME_MICROS;
         while (!engine.ids.knowsRecentTime(Moment.now(loop))
-                && engine.connection.isAnswering()
+                && (engine.connection.isAnswering() || !engine.ids.knowsUsableTime(Moment.now(loop)))
                 && mayBlock.getAsBoolean()
                 && !Thread.currentThread().isInterrupted()
                 && loop.nowMicros() < untilMicros) {

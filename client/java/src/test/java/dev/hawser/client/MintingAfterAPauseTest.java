@@ -1,8 +1,9 @@
 package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.TransactionId;
+import dev.hawser.UnavailableException;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.runtime.Micros;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Outcomes are kept from an id's birth, so an id must not be born at a time from before a long pause. */
+/** Outcomes are kept from an id's birth, so an id must not be born at a time from before a long pause, nor at one that may not have come. */
 class MintingAfterAPauseTest {
     private static final Duration PAUSE = Duration.ofMinutes(70);
 
@@ -35,26 +36,40 @@ class MintingAfterAPauseTest {
     }
 
     @Test
-    void oneThatCannotWaitIsBornAtAnEstimateOfIt() {
+    void oneThatCannotWaitIsNotGivenOut() {
         HawserClient client = startAndPause(false);
 
-        List<TransactionId> ids = List.of(client.newTransactionId(), client.newTransactionId());
-
-        assertThat(ids).doesNotHaveDuplicates();
-        assertThat(ids.get(0).birth()).isBetween(Micros.of(PAUSE.minusSeconds(61)), Micros.of(PAUSE));
+        assertThatThrownBy(client::newTransactionId).isInstanceOf(UnavailableException.class);
     }
 
     @Test
-    void aClockThatWasSetAheadSpoilsNoLaterId() {
-        HawserClient client = startAndPause(false);
-        client.newTransactionId();
+    void aClockThatWasSetAheadSpoilsNoId() {
+        HawserClient client = start(false);
+        loop.moveWallClockMillis(5_000_000);
+        assertThatThrownBy(client::newTransactionId).isInstanceOf(UnavailableException.class);
 
         loop.passMillis(1_000);
 
         assertThat(client.newTransactionId().birth()).isEqualTo(gateway.time);
     }
 
+    /** The cluster's time may have stood still meanwhile, as it does while all servers are down. */
+    @Test
+    void afterAFewMinutesWithoutNewsAnIdIsBornAtTheLastTimeHeard() {
+        HawserClient client = start(false);
+
+        loop.freezeMillis(200_000);
+
+        assertThat(client.newTransactionId().birth()).isEqualTo(gateway.time);
+    }
+
     private HawserClient startAndPause(boolean mayBlock) {
+        HawserClient client = start(mayBlock);
+        loop.freezeMillis(PAUSE.toMillis());
+        return client;
+    }
+
+    private HawserClient start(boolean mayBlock) {
         Duration patience = Duration.ofSeconds(10);
         var settings = new ClientSettings(
                 List.of("a:1"),
@@ -70,7 +85,6 @@ class MintingAfterAPauseTest {
                 ClientTuning.DEFAULT);
         var client = new HawserClient(settings, loop, gateway, () -> mayBlock, List.of());
         loop.passMillis(1_000);
-        loop.freezeMillis(PAUSE.toMillis());
         return client;
     }
 }

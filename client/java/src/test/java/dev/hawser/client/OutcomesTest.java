@@ -441,18 +441,6 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
-    void anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent() {
-        loop.freezeMillis(Duration.ofHours(2).toMillis());
-        var options = TransactionOptions.DEFAULT.withId(client.newTransactionId());
-        var call = client.runAsync(options, tx -> write(tx, "yard", "a", "x"));
-
-        loop.passMillis(1_000);
-
-        assertNothingSubmitted();
-        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContaining("INVALID");
-    }
-
-    @Test
     void aCallWhoseVerdictWasLostAndWhoseShareIsDeletedLearnsThatItWroteNothing() {
         var call = rewriteSlot("!");
         Attempt attempt = submitted();

@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.TransactionId;
+import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
@@ -22,7 +23,9 @@ public final class TransactionIds {
     /** Outcomes are kept by their ids' births, and a few minutes longer than is promised. An id may use up this much of those. */
     private static final long FRESH_MICROS = Micros.ofSeconds(60);
 
-    private static final long FAR_AHEAD_MICROS = Micros.ofSeconds(30 * 60);
+    /** An id for the application may use up more of them, if the process is cut off. */
+    private static final long USABLE_MICROS = Micros.ofSeconds(4 * 60);
+
     private static final long ORIGIN_GAP_MICROS = Micros.ofSeconds(10);
     private static final int MAX_UNUSED = 250_000;
     private static final int MAX_REMEMBERED = 10_000;
@@ -36,16 +39,13 @@ public final class TransactionIds {
 
     private long nextOriginAtMicros = Long.MIN_VALUE;
 
-    /** It is null until the first welcome. */
-    private volatile @Nullable Heard heard;
-
-    /** The last id that was born at an estimated time, and what that time was estimated from. */
-    private @Nullable Estimate lastEstimate;
+    /** The logged time is no older than this moment. It is null until the first welcome. */
+    private volatile @Nullable Moment heard;
 
     /** Called on the loop. */
     public void onWelcome(int owner, RandomGenerator random, Moment now) {
         if (heard == null) {
-            heard = new Heard(loggedTime, now);
+            heard = now;
         }
         if (origin.number == 0 || origin.owner != owner) {
             takeOrigin(owner, random);
@@ -63,40 +63,37 @@ public final class TransactionIds {
     public void onPulse(long time, @Nullable Moment probed) {
         onLoggedTime(time);
         if (probed != null) {
-            heard = new Heard(loggedTime, probed);
+            heard = probed;
         }
     }
 
     /** Tells whether the time that it knows is recent enough to give an id its birth, and to judge one by. */
     public boolean knowsRecentTime(Moment now) {
-        Heard last = heard;
-        return last == null || last.asOf.microsUntil(now) <= FRESH_MICROS;
+        return hasHeardWithin(FRESH_MICROS, now);
     }
 
-    /** Mints an id for the application to bring back with a transaction. */
-    public synchronized TransactionId mintForLater(Moment now) {
-        Heard last = heard;
-        TxId id = last == null || knowsRecentTime(now) ? mint() : mintByEstimate(last, now);
-        remember(unused, id, MAX_UNUSED);
-        return toPublic(id);
+    /** Tells whether the outcome of an id that is born at the time that it knows would be kept for as long as is promised. */
+    public boolean knowsUsableTime(Moment now) {
+        return hasHeardWithin(USABLE_MICROS, now);
+    }
+
+    private boolean hasHeardWithin(long micros, Moment now) {
+        Moment last = heard;
+        return last == null || last.microsUntil(now) <= micros;
     }
 
     /**
-     * Adds what this process's clocks have measured to a time that is old. They may have been set ahead, and births must rise within an
-     * origin. So the estimates from one time have an origin of their own, and cannot spoil later ids.
+     * Mints an id for the application to bring back with a transaction. Its birth is never estimated: this process's clocks may jump, and
+     * the cluster's time stands still while all its servers are down.
      */
-    private TxId mintByEstimate(Heard from, Moment now) {
-        long birth = from.time + from.asOf.microsUntil(now) - FRESH_MICROS;
-        TxId id;
-        if (lastEstimate != null && lastEstimate.from.equals(from)) {
-            TxId last = lastEstimate.id;
-            id = new TxId(last.owner(), last.origin(), Math.max(birth, last.birth() + 1));
-        } else {
-            id = new TxId(origin.owner, (lastEstimate == null ? origin.number : lastEstimate.id.origin()) + 2, birth);
-            remember(ownOrigins, id.origin(), MAX_REMEMBERED);
+    public synchronized TransactionId mintForLater(Moment now) {
+        if (!knowsUsableTime(now)) {
+            throw new UnavailableException("No id can be made, as this process has not heard the cluster's time for four"
+                    + " minutes, by its own clocks. Try again once it is connected.");
         }
-        lastEstimate = new Estimate(from, id);
-        return id;
+        TxId id = mint();
+        remember(unused, id, MAX_UNUSED);
+        return toPublic(id);
     }
 
     /** Tells whether the id claims a birth long after any time heard of, as a mistyped one may. */
@@ -126,11 +123,6 @@ public final class TransactionIds {
     /** Tells whether the id was already stale so long ago. */
     boolean wasStale(TxId id, long agoMicros) {
         return loggedTime - agoMicros - id.birth() > FRESH_MICROS;
-    }
-
-    /** Tells whether the id has turned out to be born so far in the future that a gateway might end the session over it. */
-    boolean wasMisjudged(TxId id, Moment now) {
-        return id.birth() - loggedTime > FAR_AHEAD_MICROS && knowsRecentTime(now);
     }
 
     /** Tells whether this process minted the id. No other can use that without adopting it. */
@@ -183,11 +175,6 @@ public final class TransactionIds {
         }
         return added;
     }
-
-    /** A logged time, which is no older than the moment. */
-    private record Heard(long time, Moment asOf) {}
-
-    private record Estimate(Heard from, TxId id) {}
 
     private static final class Origin {
         final int owner;
