@@ -97,3 +97,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The gateway's `Scene` | Its stores ignore a lane's warning. No assertion changed. |
 | The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |
+| `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. |
+| The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. |

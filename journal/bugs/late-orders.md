@@ -17,8 +17,7 @@ If there is no note, no earlier ticket is valid. If there is one, the deletion g
 The check of how many shares a session has open is still made by the gateway alone, after the shares have been created.
 
 **Cost.** An order takes one more round trip to the gateway and one more entry in the directory's log, and always makes a new version of the directory. Of operators' commands that overlap, one wins each round, and the others are sent again. An `open` costs nothing more.
-Every `create` takes one more round trip and a read of the directory's log, and **fails while the directory has no leader, even if the share exists**. A deletion's entry may lie in a log whose majority is down, and only a leader can say whether it counts.
-A ticket that ends before its caller's deadline would not help: an entry that was proposed in time can commit at any later time, and a caller can be interrupted. To spare the directory, the share's group would have to log the note, and a share of a lost group could not begin to be deleted. That has not been built.
+Every `create` takes one more round trip and a read of the directory's log. At first it therefore [failed while the directory had no leader](create-needs-the-directory.md), even if the share existed.
 A `create` whose share is deleted before it could be opened now fails as unavailable, where it used to create the share a second time.
 The clients' protocol has `Ticket`, `Confirm` and `Keep`, and `Delete` has a name. The directory's log, checkpoint and entries of shares, and `ForceRejoin` between servers, have changed.
 
@@ -38,4 +37,4 @@ The hostile clients now confirm their orders, or those would no longer reach the
 A third person attacked `Keep` and the note. They found no late deletion that strikes a created share, by reading, and 100 creators got through beside a deletion that waited for a move (`CrowdedOrdersTest`). `Keep` shares its read of the directory with all other requests of the server, as `locate` does.
 `Keep` cannot keep a deletion out, but an older road could: anybody with the write right could order the deletion of an existing share as absent, again and again, and each order made the admin's ticket lapse. Such an order now has a subject of its own, to which only creations give way (`CrowdedOrdersTest.ordersThatSayAShareIsAbsentDoNotKeepItsDeletionOut`, which failed before).
 With `Keep` made to do nothing, four stories of `LateOrdersTest` fail, but 200 s of harsh seeds did not, so only the stories guard it.
-Every sample begins with `create`, so such a program cannot start while the directory has no leader. Its error names the directory, and `open` works (`LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown`).
+They also found that no sample could start while the directory had no leader, which [has been mended since](create-needs-the-directory.md).

@@ -59,7 +59,7 @@ public interface Hawser extends AutoCloseable {
 
     /**
      * Creates the share unless it exists, and opens it. Blocks. No deletion whose caller had given up before the call strikes the share
-     * that this returns. That takes an answer from the cluster's directory, which {@link #open(String)} of a known share does not.
+     * that this returns. That takes an answer from the cluster's directory or the share's group, which {@link #open(String)} of a known share does not.
      */
     default Share create(String name) {
         return create(List.of(name)).get(0);

@@ -89,8 +89,8 @@ record GroupServices(
         }
 
         @Override
-        public void learnAfresh(Shares shares, int term) {
-            store.learnAfresh(shares, term);
+        public void learnAfresh(Shares shares, long version, int term) {
+            store.learnAfresh(shares, version, term);
         }
 
         @Override

@@ -76,6 +76,8 @@ record ServerMailbox(
             client.onDecided(from, decided);
         } else if (message instanceof ToServer.Dropped dropped) {
             deletions.onDropped(dropped.share());
+        } else if (message instanceof ToServer.Agreed agreed) {
+            deletions.onAgreed(agreed.request());
         } else if (message instanceof ToServer.AskReport ask) {
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {

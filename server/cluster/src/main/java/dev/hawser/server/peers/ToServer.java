@@ -194,6 +194,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Answers {@code ToGroup.NoteDeletion} and {@code ToGroup.Vouch}. */
+    record Agreed(long request) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(21).writeLong(request);
+        }
+    }
+
     /** A store's word that its log had synced so many flushes by that cluster time. */
     record Flushed(long flushes, long time) implements ToServer {
         public static final Flushed NEVER = new Flushed(0, 0);
@@ -313,6 +321,7 @@ public sealed interface ToServer extends Message {
                         new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
+            case 21 -> new Agreed(in.readLong());
             case 40 -> new OtherHistory(History.read(in));
             case 50 -> Flushed.readFields(in);
             case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));

@@ -30,7 +30,7 @@ public interface GroupService {
     }
 
     /** Takes the directory's shares, by a version that was asked for in that term. */
-    default void learnAfresh(Shares shares, int term) {}
+    default void learnAfresh(Shares shares, long version, int term) {}
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {

@@ -116,10 +116,10 @@ public final class StoreGroup {
     }
 
     /** Takes the directory's shares, by a version that was asked for in that term. */
-    public void learnAfresh(Shares fresh, int term) {
+    public void learnAfresh(Shares fresh, long version, int term) {
         shares = fresh;
         if (leader != null) {
-            leader.onFreshShares(fresh, term);
+            leader.onFreshShares(fresh, version, term);
         }
     }
 

@@ -14,9 +14,13 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * Takes deletions through their three steps, on the control loop. The directory logs the decision. The share's group logs that the share
@@ -27,6 +31,10 @@ import java.util.Set;
  *
  * <p>A deletion whose caller has given up may still be on its way, and must not strike a share that {@code create} has returned since. So
  * a ticket to delete a share is drawn only from a version that notes it, and every creation first has the share {@linkplain #keep kept}.
+ *
+ * <p>That must also work while the directory has no leader. So the share's group logs the ticket's version before the ticket is given out,
+ * and can then <em>vouch</em> for a server's copy of the directory: no ticket is of a later version, and the share has not left the group
+ * since. If such a copy has no note, then each ticket's note has been taken away, by an order that made the ticket lapse.
  */
 public final class Deletions {
     private final Loop loop;
@@ -36,9 +44,38 @@ public final class Deletions {
     private final DirectoryClient client;
     private final List<Waiter> waiters = new ArrayList<>();
     private final Set<Integer> finishing = new HashSet<>();
+    private final Map<Long, Question> questions = new HashMap<>();
     private List<ShareEntry> unfinished = List.of();
 
     private record Waiter(ShareEntry share, long deadlineMicros, Answer<Directory> answer) {}
+
+    private record Question(long deadlineMicros, Runnable onAgreed) {}
+
+    /** Passes on the first of several answers. */
+    private static final class First<T> implements Answer<T> {
+        private final Answer<T> answer;
+        private boolean isGiven;
+
+        First(Answer<T> answer) {
+            this.answer = answer;
+        }
+
+        @Override
+        public void accept(T value) {
+            if (!isGiven) {
+                isGiven = true;
+                answer.accept(value);
+            }
+        }
+
+        @Override
+        public void fail(Problem problem) {
+            if (!isGiven) {
+                isGiven = true;
+                answer.fail(problem);
+            }
+        }
+    }
 
     public Deletions(Loop loop, Courier courier, Paths paths, DirectoryCopy copy, DirectoryClient client) {
         this.loop = loop;
@@ -73,13 +110,34 @@ public final class Deletions {
     private void askToConfirm(int id, Confirmation confirmation, Answer<Directory> answer) {
         client.submit(new Command.AskDelete(id, client.clusterTime()), answer.after(directory -> {
             ShareEntry share = copy.shares().get(id);
-            if (share != null && share.deletionAskedAt() == 0) {
+            if (share == null || share.deleting()) {
+                confirmation.ask().accept(client.drawTicket(List.of()));
+            } else if (share.deletionAskedAt() == 0) {
                 // A creation has taken the note away already, and later ones would not know of this ticket.
                 askToConfirm(id, confirmation, answer);
             } else {
-                confirmation.ask().accept(client.drawTicket(List.of()));
+                noteInGroup(share, copy.version(), answer.after(confirmation.ask()));
             }
         }));
+    }
+
+    /** Answers with a ticket of the version, once the group that has the share in that version has logged it. */
+    private void noteInGroup(ShareEntry share, long version, Answer<Ticket> answer) {
+        var first = new First<>(answer);
+        long deadlineMicros = loop.nowMicros() + paths.silence().patienceMicros();
+        repeatUntil(first, () -> {
+            if (loop.nowMicros() < deadlineMicros) {
+                ask(
+                        share.group(),
+                        request -> new ToGroup.NoteDeletion(request, version),
+                        () -> first.accept(client.drawTicket(version, List.of())));
+            } else {
+                first.fail(new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        "'%s' cannot be deleted while group %d has no leader that can be reached; see 'hawser status'"
+                                .formatted(share.name(), share.group())));
+            }
+        });
     }
 
     /**
@@ -87,10 +145,19 @@ public final class Deletions {
      * the caller of a deletion has had too little time to confirm it. Otherwise frequent creations could keep a deletion out for ever.
      */
     public void keep(List<String> names, Answer<Directory> answer) {
+        var first = new First<>(answer);
+        keepByDirectory(names, first);
+        loop.schedule(paths.silence().resendMicros(), () -> repeatUntil(first, () -> keepByGroups(names, first)));
+    }
+
+    private void keepByDirectory(List<String> names, First<Directory> answer) {
         client.refresh(answer.after(directory -> {
+            if (answer.isGiven) {
+                return;
+            }
             ShareEntry threatened = names.stream()
                     .map(directory.shares()::get)
-                    .filter(share -> share != null && (share.deleting() || share.deletionAskedAt() != 0))
+                    .filter(share -> share != null && isThreatened(share))
                     .findFirst()
                     .orElse(null);
             if (threatened == null) {
@@ -106,10 +173,62 @@ public final class Deletions {
                         client.drawTicket(List.of()),
                         Orders.aboutShare(threatened.name()),
                         new Command.CallOffDelete(threatened.id()));
-                Runnable lookAgain = () -> keep(names, answer);
+                Runnable lookAgain = () -> keepByDirectory(names, answer);
                 client.submit(order, lookAgain, answer.after(next -> lookAgain.run()));
             }
         }));
+    }
+
+    /** Answers if this server's copy has all the shares without a note, and their groups vouch for it. It never fails. */
+    private void keepByGroups(List<String> names, Answer<Directory> answer) {
+        Directory known = copy.latest();
+        if (known == null || copy.fork() != null) {
+            return;
+        }
+        Map<Integer, List<ShareEntry>> byGroup = new TreeMap<>();
+        for (String name : names) {
+            ShareEntry share = known.shares().get(name);
+            if (share == null || isThreatened(share)) {
+                return;
+            }
+            byGroup.computeIfAbsent(share.group(), group -> new ArrayList<>()).add(share);
+        }
+        Set<Integer> awaited = new HashSet<>(byGroup.keySet());
+        byGroup.forEach((group, shares) -> {
+            List<Integer> ids = shares.stream().map(ShareEntry::id).toList();
+            List<Integer> moves = shares.stream().map(ShareEntry::moves).toList();
+            ask(group, request -> new ToGroup.Vouch(request, known.version(), ids, moves), () -> {
+                awaited.remove(group);
+                if (awaited.isEmpty()) {
+                    answer.accept(known);
+                }
+            });
+        });
+    }
+
+    private static boolean isThreatened(ShareEntry share) {
+        return share.deleting() || share.deletionAskedAt() != 0;
+    }
+
+    private void repeatUntil(First<?> answer, Runnable step) {
+        if (!answer.isGiven) {
+            step.run();
+            loop.schedule(paths.silence().resendMicros(), () -> repeatUntil(answer, step));
+        }
+    }
+
+    private void ask(int group, LongFunction<ToGroup> question, Runnable onAgreed) {
+        // It is random, so that a late answer to an earlier run of this server is not taken for a fresh one.
+        long request = loop.random().nextLong();
+        questions.put(request, new Question(loop.nowMicros() + paths.silence().patienceMicros(), onAgreed));
+        paths.sendToLeader(courier, group, question.apply(request));
+    }
+
+    public void onAgreed(long request) {
+        Question question = questions.remove(request);
+        if (question != null) {
+            question.onAgreed.run();
+        }
     }
 
     /** Deletes nothing, as no share has the name, but makes earlier orders to create one lapse. */
@@ -127,6 +246,7 @@ public final class Deletions {
     }
 
     public void tick() {
+        questions.values().removeIf(question -> loop.nowMicros() >= question.deadlineMicros);
         waiters.removeIf(waiter -> {
             boolean overdue = loop.nowMicros() >= waiter.deadlineMicros;
             if (overdue) {

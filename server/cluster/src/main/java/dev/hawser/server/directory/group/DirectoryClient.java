@@ -110,7 +110,11 @@ public final class DirectoryClient {
 
     /** Makes a ticket for an order that is based on this server's present copy. */
     public Ticket drawTicket(List<Outage> outages) {
-        return new Ticket(loop.random().nextLong(), copy.version(), clock.now() + silence.patienceMicros(), outages);
+        return drawTicket(copy.version(), outages);
+    }
+
+    Ticket drawTicket(long version, List<Outage> outages) {
+        return new Ticket(loop.random().nextLong(), version, clock.now() + silence.patienceMicros(), outages);
     }
 
     long clusterTime() {

@@ -212,6 +212,14 @@ public sealed interface Command {
         }
     }
 
+    /** Notes that a ticket to delete one of the group's shares is drawn from this version of the directory. */
+    record NoteDeletion(long version) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(21).writeVarint(version);
+        }
+    }
+
     /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
     record BeginEra(long id, int term) implements Command {
         @Override
@@ -248,6 +256,7 @@ public sealed interface Command {
             case 18 -> new MovesChecked(in.readInt());
             case 19 -> new KeepLostShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
+            case 21 -> new NoteDeletion(in.readVarint());
             case 40 -> new BeginEra(in.readLong(), in.readInt());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);

@@ -137,6 +137,8 @@ public final class Applier {
         } else if (command instanceof Command.Delete delete) {
             state.deleted = state.deleted.plus(delete.earlier()).plus(IdRanges.of(delete.share()));
             deletedNow.add(delete.share());
+        } else if (command instanceof Command.NoteDeletion note) {
+            state.deletionVersion = Math.max(state.deletionVersion, note.version());
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));

@@ -54,6 +54,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.index)
                 .writeVarint(state.last)
                 .writeVarint(state.highestPartner)
+                .writeVarint(state.deletionVersion)
                 .writeVarint(state.moves.checkedTerm)
                 .writeVarint(state.eraTerm)
                 .writeVarint(state.forcedTerm);
@@ -98,6 +99,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.index = in.readVarint();
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();
+                state.deletionVersion = in.readVarint();
                 state.moves.checkedTerm = in.readInt();
                 state.eraTerm = in.readInt();
                 state.forcedTerm = in.readInt();

@@ -43,6 +43,7 @@ public final class GroupState {
     long last;
     int highestPartner;
     IdRanges deleted = IdRanges.NONE;
+    long deletionVersion;
     Eras eras = Eras.NONE;
     int eraTerm;
 
@@ -140,6 +141,11 @@ public final class GroupState {
     /** Returns the shares on which no attempt may pass any more. */
     public IdRanges deleted() {
         return deleted;
+    }
+
+    /** Returns the highest version of the directory from which a ticket to delete a share in this group has been drawn, or 0. */
+    public long deletionVersion() {
+        return deletionVersion;
     }
 
     /** Tells whether a share has been deleted, and no commit is still on its way into it. That is final. */

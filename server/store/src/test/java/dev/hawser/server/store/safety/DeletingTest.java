@@ -34,6 +34,15 @@ class DeletingTest {
     }
 
     @Test
+    void theHighestVersionOfATicketOutlastsALateNoteAndARestart() {
+        group.apply(new Command.NoteDeletion(7));
+        group.apply(new Command.NoteDeletion(5));
+        group.restartFromCheckpoint();
+
+        assertThat(group.state().deletionVersion()).isEqualTo(7);
+    }
+
+    @Test
     void aPreparedWriterIsFinishedBeforeTheShareEnds() {
         Attempt writer = group.attempt(put(A));
         group.prepare(writer);
