@@ -106,6 +106,24 @@ test('a link that carries only frames is given up', async () => {
   expect(gateway.packets).not.toBe(session);
 });
 
+test.each([
+  { what: 'is sent again, as its gateway may have forgotten it', answersProbes: true, copies: 2 },
+  { what: 'is not sent again while it may still be on its way up', answersProbes: false, copies: 1 },
+])('an attempt that is long unanswered $what', async ({ answersProbes, copies }) => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => yard.put(tx, 'a', 'lifted'), { id });
+
+  for (let ms = 0; ms < 3_000; ms += 250) {
+    await vi.advanceTimersByTimeAsync(250);
+    await gateway.pulseFor(answersProbes ? gateway.lastProbe : 0);
+  }
+
+  expect(gateway.sent('submit')).toHaveLength(copies);
+  await gateway.commitAll([id], 150);
+  expect(await outcome).toMatchObject({ status: 'committed' });
+});
+
 test('a commit is told as soon as it is durable, before the view has it', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
   const [id, onDurable] = [hawser.newTransactionId(), vi.fn()];

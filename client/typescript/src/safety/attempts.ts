@@ -5,7 +5,7 @@ const ADOPTED_BASE = 2 ** 30;
  * Knows whether one transaction may have been applied. This decides *refused* against *unknown*, and keeps a commit from being
  * applied twice. It has no clock: when to send, to wait or to give up is none of its business.
  *
- * A transaction makes numbered *attempts*, and may send each in several *copies*, one in each session.
+ * A transaction makes numbered *attempts*, and may send each in several *copies*.
  *
  * 1. The cluster gives all copies of one attempt one verdict, committed or denied, and applies the attempt once at most. So
  *    sending a copy is always safe.

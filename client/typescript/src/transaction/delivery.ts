@@ -1,3 +1,4 @@
+import { Moment } from '../connection/moment.js';
 import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { type Refused, refused } from '../outcomes.js';
 import type { Attempts } from '../safety/attempts.js';
@@ -10,16 +11,19 @@ import type { Calls } from './calls.js';
 const MAX_ATTEMPT_BYTES = 32 << 20;
 /** A gateway takes 250,000 list items in a packet, and an attempt that is this large travels alone. */
 const MAX_ATTEMPT_ITEMS = 250_000;
+/** A gateway forgets an attempt whose group it cannot reach, and says nothing. */
+const RESEND_MS = 2_000;
 
 export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 
-/** Gets one attempt answered, by sending the very same bytes in each session until it is. */
+/** Gets one attempt answered, by sending the very same bytes again until it is. */
 export class Delivery {
   answer: Answer | undefined;
   readonly message: Uint8Array;
   readonly writesNothing: boolean;
 
   #isDueAgain = false;
+  #lastSentAt: Moment | undefined;
 
   constructor(
     private readonly calls: Calls,
@@ -68,7 +72,7 @@ export class Delivery {
   }
 
   onTick(): void {
-    if (this.#isDueAgain) this.resend();
+    if (this.#isDueAgain || this.#isLongUnanswered()) this.resend();
   }
 
   onAnswer(answer: Answer): void {
@@ -92,9 +96,18 @@ export class Delivery {
     if (!this.answer && this.attempts.onAnswer('refused', number)) this.resend();
   }
 
+  /** Until a later probe has been answered, the copy may still be on its way up a slow link, where another would only queue behind it. */
+  #isLongUnanswered(): boolean {
+    const sentAt = this.#lastSentAt;
+    if (!sentAt || !this.calls.connection.clusterTime.askedAt.isAfter(sentAt)) return false;
+    // A large attempt is given a millisecond more for each kilobyte.
+    return sentAt.elapsedMs() >= RESEND_MS + this.message.length / 1000;
+  }
+
   #send(): void {
     if (this.answer || !this.calls.connection.isUp) return;
     this.#isDueAgain = false;
+    this.#lastSentAt = new Moment();
     this.attempts.beforeSendingCopy();
     this.calls.shortcuts.send(this.attempt.id, this.message);
   }

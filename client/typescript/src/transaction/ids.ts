@@ -59,7 +59,8 @@ export class Ids {
    */
   mintForLater(heard: ClusterTime): TransactionId {
     if (heard.askedAt.elapsedMs() > USABLE_MS) {
-      const why = "No id can be made, as this process has not heard the cluster's time for four minutes, by its own clocks.";
+      const why =
+        "No id can be made, as this process has not heard the cluster's time for four minutes, by its own clocks.";
       throw new RefusedError(refused('unavailable', why));
     }
     const id = this.mint();

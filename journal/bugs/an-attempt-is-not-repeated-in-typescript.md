@@ -1,0 +1,13 @@
+# A TypeScript call waits out its deadline after a short outage of its group
+
+Reports: none. Harm: hang. State: fixed.
+
+**How it showed.** In the check of the promises, a group was frozen for 3.5 s. All TypeScript calls that were under way ended as unknown after 10 s, although they had committed. Without a deadline they would never have ended.
+
+**Cause.** An earlier fix has a gateway forget an attempt whose group it cannot reach, since the process sends it again. Java's client does. TypeScript's did so only after a refusal, or in a new session.
+
+**Fix.** It sends an attempt again after 2 s without an answer, once a later probe has been answered, as Java does. The document of the wire format now demands that.
+
+**Cost.** One more copy of an attempt for every 2 s that it is unanswered.
+
+**Test.** `slow-link.test.ts`, "an attempt that is long unanswered is sent again", which failed before the fix.
