@@ -10,4 +10,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Cost.** One more copy of an attempt for every 2 s that it is unanswered.
 
-**Test.** `slow-link.test.ts`, "an attempt that is long unanswered is sent again", which failed before the fix.
+**Test.** `slow-link.test.ts`, "an attempt that is long unanswered is sent again", which failed before the fix. The first reproduction, on real servers, no longer shows.

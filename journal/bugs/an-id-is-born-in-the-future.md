@@ -13,4 +13,4 @@ After that `newTransactionId` throws as unavailable until the time is heard agai
 **Cost.** `newTransactionId` can now throw: after four minutes of an outage, and just after a long pause or a jump of the clock. TypeScript cannot wait, so there it throws until the next pulse even if the cluster is healthy. Calls without an id of the application's are not affected.
 
 **Test.** `MintingAfterAPauseTest.aClockThatWasSetAheadSpoilsNoId`, `afterAFewMinutesWithoutNewsAnIdIsBornAtTheLastTimeHeard` and `oneThatCannotWaitIsNotGivenOut`, and their twins in `stale-copies.test.ts`, which failed before the fix.
-They replace the tests that demanded an estimate, and a refusal of a wrong one.
+They replace the tests that demanded an estimate, and a refusal of a wrong one. The first reproduction, on real servers, no longer shows, once its workload expects the exception.

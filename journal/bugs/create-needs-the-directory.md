@@ -16,4 +16,4 @@ Without the directory, `create` takes 0.3 s longer. It still fails for a share w
 It also fails for a group's shares if the version that the group has logged was lost to all running servers.
 `NoteDeletion`, `Vouch` and `Agreed` between servers are new, and a group's log and checkpoint have changed.
 
-**Test.** `LateOrdersTest.withoutTheDirectoryAShareThatExistsCanBeCreated`, which failed before the fix. The stories after it hold each condition, and fail if that is taken out: the note in the copy, the version, the move, the force, and the order of note and ticket.
+**Test.** `LateOrdersTest.withoutTheDirectoryAShareThatExistsCanBeCreated`, which failed before the fix. The stories after it hold each condition, and fail if that is taken out: the note in the copy, the version, the move, the force, and the order of note and ticket. The first reproduction, on real servers, no longer shows.

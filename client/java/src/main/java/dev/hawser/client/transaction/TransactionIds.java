@@ -88,8 +88,9 @@ public final class TransactionIds {
      */
     public synchronized TransactionId mintForLater(Moment now) {
         if (!knowsUsableTime(now)) {
-            throw new UnavailableException("No id can be made, as this process has not heard the cluster's time for four"
-                    + " minutes, by its own clocks. Try again once it is connected.");
+            throw new UnavailableException(
+                    "No id can be made, as this process has not heard the cluster's time for four"
+                            + " minutes, by its own clocks. Try again once it is connected.");
         }
         TxId id = mint();
         remember(unused, id, MAX_UNUSED);
