@@ -28,6 +28,7 @@ import dev.hawser.cli.backup.Restorer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Folders;
+import dev.hawser.launch.LocalCluster;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
@@ -394,6 +395,28 @@ class BackupTest {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
             assertThat(Tellers.audit(restored.connect())).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void aRestoreSlowsDownForServersWithLittleMemory() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            SharedMap<Integer, String> boxes = hawser.create("yard").map("boxes", Integer.class, String.class);
+            for (int filled = 0; filled < 200_000; filled += 5_000) {
+                int first = filled;
+                hawser.run(tx -> IntStream.range(first, first + 5_000).forEach(box -> boxes.overwrite(tx, box, "MSKU1")));
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        ClusterPlan plan = ClusterPlan.servers(1).groups(2).forRestore().jvmOptions("-Xmx256m");
+        try (var restored = LocalCluster.start(plan)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            try (Hawser hawser = Hawser.connect(restored.addresses())) {
+            int count = hawser.transact(hawser.open("yard").map("boxes", Integer.class, String.class)::size);
+            assertThat(count).isEqualTo(200_000);
+}
         }
     }
 

@@ -2,8 +2,10 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.Share;
 import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.runtime.Micros;
@@ -15,18 +17,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Fills a new cluster from a backup. It can be interrupted and run again, and then skips what is already there. */
 public final class Restorer {
     private static final int SHARES_AT_ONCE = 256;
-    private static final int BLOCKS_IN_FLIGHT = 32;
+    private static final int MOST_BLOCKS_IN_FLIGHT = 32;
+    private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
     private static final TransactionOptions OPTIONS =
             TransactionOptions.labelled("restore").untilDurable();
 
@@ -42,7 +47,10 @@ public final class Restorer {
 
     private final Hawser hawser;
     private final String order;
-    private final Deque<CompletableFuture<Outcome<Boolean>>> inFlight = new ArrayDeque<>();
+    private final Deque<Put> inFlight = new ArrayDeque<>();
+    private int blocksInFlight = MOST_BLOCKS_IN_FLIGHT;
+
+    private record Put(String share, Block block, CompletableFuture<Outcome<Boolean>> call) {}
 
     private Restorer(Hawser hawser, String order) {
         this.order = order;
@@ -77,16 +85,16 @@ public final class Restorer {
             int to = Math.min(hidden.size(), from + SHARES_AT_ONCE);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-                awaitInFlight(BLOCKS_IN_FLIGHT - 1);
-                put(hidden.get(block.share()), block);
+                awaitInFlight(blocksInFlight - 1);
+                inFlight.add(put(hidden.get(block.share()), block));
             }
             awaitInFlight(0);
             shares.forEach(Share::close);
         }
     }
 
-    private void put(String share, Block block) {
-        inFlight.add(hawser.transactAsync(OPTIONS, tx -> {
+    private Put put(String share, Block block) {
+        return new Put(share, block, hawser.transactAsync(OPTIONS, tx -> {
             ShareWriter writer = ((RawTransaction) tx).writer(share);
             // The read makes a late copy from an interrupted run lose, where it would else overwrite newer commits.
             writer.dependOn(block.range());
@@ -103,19 +111,52 @@ public final class Restorer {
 
     private void awaitInFlight(int most) {
         while (inFlight.size() > most) {
-            Outcome<Boolean> outcome;
-            try {
-                outcome = inFlight.remove().join();
-            } catch (CompletionException failed) {
-                throw new IllegalStateException(
-                        "The restore was stopped: "
-                                + Objects.requireNonNullElse(failed.getCause(), failed)
-                                        .getMessage(),
-                        failed);
+            if (metOverload(inFlight.element())) {
+                slowDown();
+            } else {
+                requireCommitted(inFlight.remove());
             }
-            if (!(outcome instanceof Outcome.Committed)) {
-                throw new IllegalStateException("The restore was interrupted: " + outcome + ". Run it again to go on.");
+        }
+    }
+
+    /** Servers take less at once the less memory they have left. Only a block that is turned away when it comes alone stops the restore. */
+    private void slowDown() {
+        blocksInFlight = Math.max(1, blocksInFlight / 2);
+        List<Put> turnedAway = new ArrayList<>();
+        while (!inFlight.isEmpty()) {
+            Put put = inFlight.remove();
+            if (metOverload(put)) {
+                turnedAway.add(put);
+            } else {
+                requireCommitted(put);
             }
+        }
+        LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
+        turnedAway.forEach(put -> requireCommitted(put(put.share(), put.block())));
+    }
+
+    private static boolean metOverload(Put put) {
+        try {
+            return put.call().join() instanceof Outcome.Refused<Boolean> refused
+                    && refused.reason() == RefusalReason.OVERLOADED;
+        } catch (CompletionException failed) {
+            return failed.getCause() instanceof UnavailableException;
+        }
+    }
+
+    private static void requireCommitted(Put put) {
+        Outcome<Boolean> outcome;
+        try {
+            outcome = put.call().join();
+        } catch (CompletionException failed) {
+            throw new IllegalStateException(
+                    "The restore was stopped: "
+                            + Objects.requireNonNullElse(failed.getCause(), failed)
+                                    .getMessage(),
+                    failed);
+        }
+        if (!(outcome instanceof Outcome.Committed)) {
+            throw new IllegalStateException("The restore was interrupted: " + outcome + ". Run it again to go on.");
         }
     }
 }
