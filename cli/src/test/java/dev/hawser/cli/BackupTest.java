@@ -405,7 +405,8 @@ class BackupTest {
             SharedMap<Integer, String> boxes = hawser.create("yard").map("boxes", Integer.class, String.class);
             for (int filled = 0; filled < 200_000; filled += 5_000) {
                 int first = filled;
-                hawser.run(tx -> IntStream.range(first, first + 5_000).forEach(box -> boxes.overwrite(tx, box, "MSKU1")));
+                hawser.run(
+                        tx -> IntStream.range(first, first + 5_000).forEach(box -> boxes.overwrite(tx, box, "MSKU1")));
             }
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
@@ -414,9 +415,9 @@ class BackupTest {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
             try (Hawser hawser = Hawser.connect(restored.addresses())) {
-            int count = hawser.transact(hawser.open("yard").map("boxes", Integer.class, String.class)::size);
-            assertThat(count).isEqualTo(200_000);
-}
+                int count = hawser.transact(hawser.open("yard").map("boxes", Integer.class, String.class)::size);
+                assertThat(count).isEqualTo(200_000);
+            }
         }
     }
 

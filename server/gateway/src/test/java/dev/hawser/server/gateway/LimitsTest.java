@@ -15,6 +15,7 @@ import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
@@ -230,6 +231,44 @@ class LimitsTest {
         ScriptedProcess later = scene.processAs("stranger");
         later.say(new ToGateway.Resolve(1, new TxId(5, 7, 1)));
         assertThat(later.take(ToProcess.Failed.class)).isEmpty();
+    }
+
+    @Test
+    void anIdentityThatMayWriteNothingCannotFillAHeapThatIsNearlyFull() {
+        scene.heap.setClusterLevel(Heap.Level.NEARLY_FULL);
+
+        assertThat(resolvesTaken("stranger", 5, Right.READ)).isBetween(1, 10);
+        assertThat(resolvesTaken("crane", 6, Right.WRITE)).isEqualTo(300);
+    }
+
+    @Test
+    void oneWriterCannotUseUpTheRoomThatIsLeftForEverybodysResolves() {
+        scene.heap.setClusterLevel(Heap.Level.ONLY_RESOLVES);
+
+        assertThat(resolvesTaken("greedy", 5, Right.WRITE)).isBetween(1, 10);
+        assertThat(resolvesTaken("crane", 6, Right.WRITE)).isPositive();
+        assertThat(resolvesTaken("operator", 7, Right.ADMIN)).isEqualTo(300);
+    }
+
+    @Test
+    void anAdminCanResolveAFewIdsHoweverFullTheHeapsAre() {
+        scene.heap.setClusterLevel(Heap.Level.CLOSED);
+
+        assertThat(resolvesTaken("crane", 6, Right.WRITE)).isZero();
+        assertThat(resolvesTaken("operator", 7, Right.ADMIN)).isBetween(1, 10);
+    }
+
+    /** Has a new identity ask about 300 ids, each in a session of its own. */
+    private int resolvesTaken(String name, int owner, Right right) {
+        scene.identities.put(name, new Identity(name, owner, Identity.FOREVER, List.of(new Grant(right, "*"))));
+        int taken = 0;
+        for (int session = 0; session < 300; session++) {
+            ScriptedProcess asker = scene.processAs(name);
+            asker.say(new ToGateway.Resolve(1, new TxId(owner, 100 + session, 1)));
+            taken += asker.take(ToProcess.Failed.class).isEmpty() ? 1 : 0;
+            asker.disconnect();
+        }
+        return taken;
     }
 
     @Test

@@ -106,27 +106,33 @@ class BoundedMemoryTest {
 
     @Test
     void steadyOverwritesAreRefusedBeforeTheirOutcomesFillTheHeapAndAreTakenAgainOnceThoseExpire() {
+        overwriteUntilRefused(4 << 20, /* mustTakeDeletes= */ true);
+    }
+
+    /** The writes that are taken before the gateway has heard fill half of so tiny a heap, and so pass every limit. */
+    @Test
+    void aHeapWhoseOutcomesHaveOvershotEveryLimitIsStillReadAndResolvedAndRecovers() {
+        overwriteUntilRefused(256 << 10, /* mustTakeDeletes= */ false);
+    }
+
+    private static void overwriteUntilRefused(int heapBytes, boolean mustTakeDeletes) {
         StoreSettings usual = StoreSettings.DEFAULT;
         var story = new Scenario(Shapes.of(
                 Shape.plain(1, 1, 1),
                 1,
                 500,
                 Shapes.store(Micros.ofSeconds(20), usual.deleteRetentionMicros(), usual.chunkBytes())));
-        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), 256 << 10);
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), heapBytes);
         SimulatedClient office = story.connect();
         SharedCounter counter = office.share("share0").counter("n");
         SharedMap<Integer, String> items = office.share("share0").map("items", Integer.class, String.class);
         Outcome<?> first = run(story, office, tx -> items.put(tx, 1, "x"));
 
         Outcome<?> last = first;
-        for (int bursts = 0; bursts < 500 && last instanceof Outcome.Committed<?>; bursts++) {
+        for (int bursts = 0; bursts < heapBytes / 524 && last instanceof Outcome.Committed<?>; bursts++) {
             IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
             last = run(story, office, tx -> counter.add(tx, 1));
-            // The heap is a thousandth of the least real one. Unpaced, the writes of two heartbeats would fill 40% of
-            // it.
-            story.passMillis(50);
         }
-        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan((256 << 10) * 2 / 3);
 
         assertThat(last).isInstanceOf(Outcome.Refused.class).asString().contains("full of recent outcomes");
         assertThat(status(story, office).problems()).singleElement().asString().contains("expire by themselves");
@@ -135,7 +141,10 @@ class BoundedMemoryTest {
         story.passMillis(3_000);
         assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Refused.class);
         assertThat(run(story, office, counter::get)).isInstanceOf(Outcome.Committed.class);
-        assertThat(run(story, office, tx -> items.delete(tx, 1))).isInstanceOf(Outcome.Committed.class);
+        if (mustTakeDeletes) {
+            assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 3 * 2);
+            assertThat(run(story, office, tx -> items.delete(tx, 1))).isInstanceOf(Outcome.Committed.class);
+        }
         assertThat(story.await(office.hawser().resolveAsync(first.id()))).isInstanceOf(Resolution.Committed.class);
 
         story.passMillis(25_000);

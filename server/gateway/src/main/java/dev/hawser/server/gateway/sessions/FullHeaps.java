@@ -21,6 +21,9 @@ final class FullHeaps {
             Problem.Code.OVERLOADED,
             "the commit is too large for the memory that some server has left; split it, or raise the servers' 'memory'");
 
+    /** A ration then buys eight fences at once, and one in about five minutes. */
+    private static final int HIGH_PRICE = 32;
+
     private final Heap heap;
 
     FullHeaps(Heap heap) {
@@ -43,9 +46,25 @@ final class FullHeaps {
         return onlyDeletes && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
     }
 
-    /** Returns why no id may be resolved or adopted now, or null. */
+    /** Returns why the identity may not resolve or adopt any id now, or null. */
     @Nullable
-    Problem problemWithFence() {
-        return heap.clusterLevel() == Heap.Level.CLOSED ? NO_ROOM : null;
+    Problem problemWithFence(Identity identity) {
+        return heap.clusterLevel() == Heap.Level.CLOSED && !identity.isAdmin() ? NO_ROOM : null;
+    }
+
+    /**
+     * Returns how much of its ration the identity pays to resolve or adopt an id, which every group then remembers for an hour. So one that
+     * may write nothing cannot fill the heaps, and one that has filled them cannot use up the room for the resolves of all others.
+     */
+    int priceOfFence(Identity identity) {
+        Heap.Level level = heap.clusterLevel();
+        if (identity.isAdmin()) {
+            return level == Heap.Level.CLOSED ? HIGH_PRICE : 0;
+        } else if (!identity.mayWriteSomewhere()) {
+            return level == Heap.Level.ROOMY ? 1 : HIGH_PRICE;
+        } else if (level.isAtLeast(Heap.Level.ONLY_RESOLVES)) {
+            return HIGH_PRICE;
+        }
+        return level == Heap.Level.EXHAUSTED ? 1 : 0;
     }
 }

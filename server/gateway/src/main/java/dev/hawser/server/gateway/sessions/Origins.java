@@ -23,7 +23,7 @@ final class Origins {
 
     private static final Problem TOO_MANY_FENCES = new Problem(
             Problem.Code.OVERLOADED,
-            "this identity may write nothing, and has asked about too many ids; try again later");
+            "this identity has asked about too many ids for its rights, or for the memory that is left; try again later");
 
     /** The library takes a new origin at most half as often, so it never depends on the ration, however many processes share that. */
     private static final long FREE_GAP_MICROS = Micros.ofSeconds(5);
@@ -32,7 +32,7 @@ final class Origins {
 
     private final Loop loop;
     private final Ration newOrigins = new Ration(BURST, Micros.ofMillis(500));
-    private final Ration fencesOfReaders = new Ration(256, Micros.ofSeconds(10));
+    private final Ration fences = new Ration(256, Micros.ofSeconds(10));
 
     Origins(Loop loop) {
         this.loop = loop;
@@ -42,18 +42,15 @@ final class Origins {
         return new OfSession(owner);
     }
 
-    /**
-     * Returns why the identity may not resolve or adopt one more id, or null. Every group remembers each for an hour, and an identity
-     * that may write nothing must not fill their heaps in that way. It can have unknown outcomes only from before it lost its rights.
-     */
+    /** Returns why the identity may not resolve or adopt one more id at that {@linkplain FullHeaps#priceOfFence price}, or null. */
     @Nullable
-    Problem chargeFence(Identity identity) {
-        return identity.mayWriteSomewhere() || fencesOfReaders.tryTake(identity.owner()) ? null : TOO_MANY_FENCES;
+    Problem chargeFence(Identity identity, int price) {
+        return price == 0 || fences.tryTake(identity.owner(), price) ? null : TOO_MANY_FENCES;
     }
 
     void tick() {
         newOrigins.tick();
-        fencesOfReaders.tick();
+        fences.tick();
     }
 
     /** Allows each owner a burst, and then one in each gap. */
@@ -74,9 +71,9 @@ final class Origins {
             restedAtMicros.values().removeIf(rested -> rested <= nowMicros);
         }
 
-        boolean tryTake(int owner) {
+        boolean tryTake(int owner, int count) {
             long nowMicros = loop.nowMicros();
-            long rested = Math.max(nowMicros, restedAtMicros.getOrDefault(owner, nowMicros)) + gapMicros;
+            long rested = Math.max(nowMicros, restedAtMicros.getOrDefault(owner, nowMicros)) + count * gapMicros;
             if (rested - nowMicros > burst * gapMicros) {
                 return false;
             }
@@ -101,7 +98,7 @@ final class Origins {
             }
             if (loop.nowMicros() >= freeAtMicros) {
                 freeAtMicros = loop.nowMicros() + FREE_GAP_MICROS;
-            } else if (known.size() >= FREE_PER_SESSION && !newOrigins.tryTake(owner)) {
+            } else if (known.size() >= FREE_PER_SESSION && !newOrigins.tryTake(owner, 1)) {
                 return false;
             }
             known.add(id.origin());

@@ -251,9 +251,10 @@ final class Requests {
 
     private boolean admitFence(int request, int bytes, @Nullable Problem problem) {
         Identity identity = caller.identity();
-        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence();
+        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence(identity);
+        int price = services.fullHeaps().priceOfFence(identity);
         return admit(
-                request, bytes, refusal != null ? refusal : services.origins().chargeFence(identity));
+                request, bytes, refusal != null ? refusal : services.origins().chargeFence(identity, price));
     }
 
     private void list(ListShares list, int bytes) {
