@@ -22,11 +22,14 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
@@ -327,6 +330,29 @@ class TurnTakingTest {
         long rank = claimRank(reader, scene.newId(5), 1);
 
         assertThat(scene.clock.now() - rank).isLessThanOrEqualTo(Micros.ofMillis(100));
+    }
+
+    /** Without an old rank, a turn that is contested on both sides of a long queue is never served. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-reader-in-two-long-queues.md", withExceptions = AssertionError.class)
+    void theSessionsOfAReaderShareItsOldRank() {
+        List<ScriptedProcess> readers = List.of(readerWhoWritesTheBerth(), readerWhoWritesTheBerth());
+        Set<ScriptedProcess> served = new HashSet<>();
+
+        for (int round = 0; round < 10; round++) {
+            for (ScriptedProcess reader : readers) {
+                TxId id = scene.newId(5);
+                if (claimRank(reader, id, 1) <= scene.clock.now() - TRUSTED_MICROS) {
+                    served.add(reader);
+                }
+                ready(scene.first, id, 0);
+                scene.runMillis(30);
+                reader.say(new ToGateway.EndTurn(id));
+            }
+            scene.runMillis(1_000);
+        }
+
+        assertThat(served).hasSize(2);
     }
 
     private ScriptedProcess readerWhoWritesTheBerth() {
