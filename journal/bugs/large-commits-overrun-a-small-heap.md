@@ -15,3 +15,7 @@ The budgets were first an eighth. The audit then found that its servers of 512 M
 **Cost.** A server of 256 MB holds a quarter less data, and one of 2 GB 3% less. A commit of 32 MB needs heaps of about 800 MB, and a full server of 256 MB takes about 2 MB at once. While the arriving commits add up to four times the limit, connections are closed, and their commits are unknown and not refused.
 
 **Test.** `BoundedMemoryTest.commitsInProgressTakeOnlyAPartOfWhatTheDataLeavesOfTheSmallestHeap`, which failed before the fix. Real servers of 256 MB lived through both loads, and through twelve clients with commits just under the limit. Only those runs show the limit on arriving messages and the 64 MB, as the simulation has neither sockets nor a collector.
+
+**Review.** A second person found that the smaller budgets [stopped a restore](a-restore-overruns-small-servers.md), which is mended, and that a lone honest commit [can be cut off](a-commit-too-large-to-arrive.md), which is open.
+A full server of 256 MB lived through twelve writers of 500 KB, and answered every `status`. One of the twelve could not open its share in time, on busy cores, and that was not traced.
+`AuditTest`'s commit of 249,000 reads was measured: it needs a budget of 40.6 MB and has 46.0 MB. It is sent before any load or fault, so no draw changes that. By arithmetic, an audit with about 17 groups on each server would have it refused.

@@ -25,7 +25,7 @@ At the last level only admins can resolve ids, and only a few, while outcomes mu
 `resolvesGoOnAfterTheLastDeleteIsRefusedAndAreBoundedToo` and `outcomesAreKeptForTheirRetentionThoughOneClockIsFastAndServersAreRestarted` attack those two fixes. [Real servers](../small-heaps.md) have since been run at the limit.
 The story of steady overwrites has a larger heap now, and [the list of changed tests](../changed-tests.md) says why.
 
-A third person read the logged ages for restarts, new leaders, outages, fast clocks, restores and forces, and found no way to forget an outcome early. They wrote no story for that.
-Three real servers of 256 MB took 34,432 short connections, then refused writes at 60.5%, and stayed at about 106 MB live. The token without rights added 1 MB in 6,011 sessions.
+A third person read the logged ages for restarts, new leaders, outages, fast clocks, restores and forces, and found no way to forget an outcome early. Their one story, of power cuts while no gateway is up, passes. Forces and restores were only read.
+Three real servers of 256 MB took 34,432 short connections, then refused writes at 60.5%, and lived until the run ended after 640 s. The token without rights added 1 MB in 6,011 sessions.
 The last limits did not hold. One writer could use up the room for everybody's resolves, an admin's too, and a burst of ordinary writes could pass that limit on a tiny heap. A token without rights had its ration on every gateway thread and in every group, which by arithmetic could overfill a heap of 2 GB under many groups.
 Now a resolve costs an identity more of its ration as memory gets short (`FullHeaps.priceOfFence`), and an admin can always resolve a few. Three tests in `LimitsTest` failed before that. The cost is that processes which share an identity resolve slowly once history is 5% over its limit.

@@ -18,3 +18,4 @@ The first reproduction now leaves a server of 512 MB alive in four of four runs,
 
 **Review.** A second person reran the first reproduction after the first fix, on a real server of 512 MB and a very busy machine. The server died of `OutOfMemoryError` in three of four runs, after about 90 commits. The only change to the reproduction was to confirm its open, as the protocol now demands.
 Two more runs sampled the live heap, and their servers lived: with 334 MB live at 512 MB, and 1,450 MB at 2 GB. That led to the second half of the fix.
+A third person reran the first reproduction once after the last tuning, at 512 MB. The server lived, took 40 commits and turned 232 away.

@@ -317,6 +317,34 @@ class BoundedMemoryTest {
     }
 
     @Test
+    void theLoggedAgesOfOutcomesStandStillWhileNoGatewayCanResolveThem() {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        var story = new Scenario(Shapes.of(
+                Shape.plain(3, 3, 2),
+                1,
+                500,
+                Shapes.store(Micros.ofSeconds(40), usual.deleteRetentionMicros(), usual.chunkBytes())));
+        SimulatedClient office = story.connect();
+        TransactionId id = run(story, office, tx -> {}).id();
+        story.passMillis(20_000);
+        SimulatedServer gateway = story.gateway();
+        gateway.kill();
+
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.cutPower();
+            store.start();
+            story.passMillis(20_000);
+        }
+        gateway.start();
+        story.cluster.awaitReady();
+        story.passMillis(10_000);
+
+        assertThat(story.await(office.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
+        story.passMillis(30_000);
+        assertThat(story.await(office.hawser().resolveAsync(id))).isInstanceOf(Resolution.Expired.class);
+    }
+
+    @Test
     void outcomesExpireThoughTheirServerIsRestartedOften() {
         StoreSettings usual = StoreSettings.DEFAULT;
         var story = new Scenario(Shapes.of(
