@@ -9,7 +9,9 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
+| [A force of the directory is forgotten if all its replicas restart](a-force-is-forgotten-in-a-restart.md) | none | lost data | fixed |
 | [A force passes over a sound replica that is still reading its checkpoint](a-force-passes-over-a-starting-replica.md) | R9 | lost data | fixed |
+| [A force passes over a running replica that has all the data](a-force-passes-over-the-best-log.md) | none | lost data | fixed |
 | [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
 | [A share with a long name makes its backup impossible to restore](a-long-name-spoils-the-restore.md) | none | lost data | fixed |
 | [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
@@ -45,6 +47,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
+| [A Java live query keeps its last result while it has none](a-java-live-query-keeps-a-stale-result.md) | none | wrong answer | fixed |
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
 | [A new group refuses honest ids as used](a-new-group-refuses-honest-ids.md) | K13 P8 | wrong answer | fixed |
@@ -55,6 +58,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
+| [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
@@ -74,23 +78,25 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
 | [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
-| [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | partly fixed |
+| [Large commits run a small or full heap out of memory](large-commits-overrun-a-small-heap.md) | none | crash | fixed |
+| [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | fixed |
 | [Slow subscribers each pin an old copy, and kill the server](old-copies-pile-up.md) | L1 X11 | crash | fixed |
 | [One address that leads to another cluster closes the connection for good](one-foreign-address-closes-the-connection.md) | C13 | crash | fixed |
 | [One address that leads to another cluster closes the connection, in TypeScript](one-foreign-address-closes-typescript.md) | C13 | crash | fixed |
 | [Opens are never refused, and can fill a gateway](opens-fill-a-gateway.md) | K28 | crash | fixed |
-| [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | partly fixed |
+| [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
 | [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
 | [Reading records with unknown fields fills the client's heap](unknown-fields-fill-the-heap.md) | C7 L3 | crash | fixed |
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
-| [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | open |
+| [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | partly fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
 | [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
 | [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
+| [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
 | [Empty reopens freeze a gateway's thread](empty-reopens-freeze-a-gateway.md) | X14 | security | fixed |
 | [Half-sent messages make the large commits of others fail](half-sent-messages-fail-the-commits-of-others.md) | X16 K38 | security | fixed |
@@ -98,10 +104,11 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A writer's choice of names makes backups fail](names-that-make-backups-fail.md) | X19 | security | fixed |
 | [The read right is enough to keep all writers out](readers-keep-writers-out.md) | X12 | security | fixed |
 | [Renewals without rights hold up every hello](renewals-hold-up-hellos.md) | none | security | fixed |
-| [A megabyte of requests for turns freezes a leader](requests-for-turns-freeze-a-leader.md) | X13 K39 | security | partly fixed |
+| [A megabyte of requests for turns freezes a leader](requests-for-turns-freeze-a-leader.md) | X13 K39 | security | fixed |
 | [A token without rights stalls every group with resolves](resolves-in-no-order-stall-every-group.md) | X5 | security | fixed |
 | [A force cannot start a group that has moved away from its founders](a-force-cannot-start-a-group-that-left-its-founders.md) | R11 | hang | fixed |
 | [A force whose order misses a replica leaves its group stopped](a-force-that-misses-a-replica.md) | none | hang | fixed |
+| [A gateway waits for ever for a share in a group that has lost all trace of it](a-gateway-waits-for-a-group-that-lost-a-share.md) | none | hang | fixed |
 | [A large share with deletes never finishes its move](a-large-share-never-finishes-its-move.md) | K14 S8 | hang | fixed |
 | [A founder that comes late to its group counts as a lost disk](a-late-founder-counts-as-a-lost-disk.md) | found while checking the fixes for K6 and R3 | hang | fixed |
 | [A leader restarts itself for ever if the library's snapshot falls inside a long command](a-leader-restarts-itself-for-ever.md) | R13 | hang | fixed |
@@ -112,9 +119,11 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
+| [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
+| [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
 | [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
-| [On busy gateways half the views fall a minute behind](busy-gateways-leave-views-behind.md) | L6 K30 | hang | open |
+| [On busy gateways half the views fall a minute behind](busy-gateways-leave-views-behind.md) | L6 K30 | hang | fixed |
 | [Calls that wait for the executor have no deadline, and an overload then commits nothing](calls-wait-for-the-executor-without-a-deadline.md) | L2 | hang | fixed |
 | [`connect` waits for ever on its token function](connect-waits-for-ever-for-a-token.md) | T14 | hang | fixed |
 | [`drain` and `remove` fill a heap](drain-fills-a-heap.md) | H4 | hang | fixed |
@@ -139,13 +148,14 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | partly fixed |
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
-| [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | partly fixed |
+| [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
+| [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
-| [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | open |
-| [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | open |
+| [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | fixed |
+| [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | fixed |
 | [The TypeScript client tries only the gateways that it was given](only-given-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | open |
@@ -154,9 +164,9 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
 | [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
-| [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | open |
-| [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | partly fixed |
-| [Turns lose their place in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | partly fixed |
+| [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
+| [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
+| [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | partly fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [After widening to `BigDecimal`, old programs read nothing](widened-number-cannot-be-read.md) | C16 | broken promise | fixed |
