@@ -58,6 +58,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
         var moves = new ShareMoves(referee.hawser(), referee.shares(), load, diary);
         referee.demandRecovery();
         clients.demandCommits();
+        referee.noteWhetherTheLoadIsTooMuch();
         long startNanos = System.nanoTime();
         // After a violation, more faults would only bury its traces.
         for (int round = 1; Waits.since(startNanos).compareTo(duration) < 0 && !diary.hasViolation(); round++) {

@@ -28,6 +28,8 @@ public final class Referee implements Closeable {
     /** A question that a fault has swallowed is soon asked again. */
     private static final Duration QUESTION_DEADLINE = Duration.ofSeconds(3);
 
+    private static final Duration OVERLOAD_SHOWS_WITHIN = Duration.ofSeconds(5);
+
     private final Supplier<String> addresses;
     private final Load load;
     private final Diary diary;
@@ -40,6 +42,7 @@ public final class Referee implements Closeable {
     private final Resolver resolver;
     private final Clients clients;
     private Duration slowestResolution = Duration.ZERO;
+    private boolean isLoadTooMuch;
     private boolean excusesOverload = true;
 
     /** Connects to a cluster that is up, and creates the run's shares. The addresses are those of its gateways at the time. */
@@ -71,9 +74,16 @@ public final class Referee implements Closeable {
         return hawser;
     }
 
+    /** Watches the load before any fault, for as long as an overload takes to show. One that comes by itself will come again. */
+    public void noteWhetherTheLoadIsTooMuch() {
+        isLoadTooMuch =
+                operator.await(OVERLOAD_SHOWS_WITHIN, Operator::isOverloaded).isPresent();
+    }
+
     /** Must be called before faults. A busy machine can turn any load into an overload, but no fault may leave one behind. */
     public void noteWhetherOverloaded() {
-        excusesOverload = operator.ask().filter(Operator::isOverloaded).isPresent();
+        excusesOverload =
+                isLoadTooMuch || operator.ask().filter(Operator::isOverloaded).isPresent();
     }
 
     /** Demands that every replica and leader gets to where it belongs. */
