@@ -117,11 +117,20 @@ public final class Copies {
         onAsk(ask.pass(), ask.number());
     }
 
+    public boolean isOnePiece(Moves.Pass pass) {
+        Iterator<byte[]> chunks = chunksOf(pass.copy(), pass.since());
+        chunks.next();
+        return !chunks.hasNext();
+    }
+
     private void open(long id, ShareCopy copy, long since, Receiver receiver) {
         if (open.size() < MAX_OPEN) {
-            int chunkBytes = Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES);
-            open.put(id, new OpenCopy(id, copy.chunksAfter(since, chunkBytes), receiver));
+            open.put(id, new OpenCopy(id, chunksOf(copy, since), receiver));
         }
+    }
+
+    private Iterator<byte[]> chunksOf(ShareCopy copy, long since) {
+        return copy.chunksAfter(since, Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES));
     }
 
     private void onAsk(long id, int chunk) {

@@ -26,6 +26,9 @@ final class Departures {
     /** A target that has been silent for so long may have to begin again. */
     private static final int LAPSE_TICKS = 100;
 
+    /** A target asks for the seal within two seconds of the start of its last pass. A request that is older than this was held up. */
+    private static final int OLDEST_PASS_TICKS = 30;
+
     private final GroupContext context;
     private final GroupState state;
     private final Moves moves;
@@ -66,9 +69,8 @@ final class Departures {
             return;
         }
         noteCopying(ask);
-        // Writers wait for the last pass, so that must not be a whole copy.
         Moves.Pass pass = ask.sealing() ? moves.passFor(ask.share(), ask.move(), ask.since()) : null;
-        boolean wantsSeal = pass != null && !pass.sealed() && pass.since() > 0;
+        boolean wantsSeal = pass != null && !pass.sealed() && mayBeTheLast(pass);
         Hold hold = holds.get(ask.share());
         if (wantsSeal && hold != null) {
             hold.server = server;
@@ -81,6 +83,13 @@ final class Departures {
         } else {
             copies.onAsk(server, ask);
         }
+    }
+
+    /** Writers wait for the last pass. So that must not be a whole copy, nor hold all that was written while a request was held up. */
+    private boolean mayBeTheLast(Moves.Pass pass) {
+        return pass.since() > 0
+                && (pass.through() - pass.since() <= context.paths().silence().microsOf(OLDEST_PASS_TICKS)
+                        || copies.isOnePiece(pass));
     }
 
     /** The target may have writes that this group has lost, which no later pass would take back. A deposed leader cannot tell, and stays silent. */
