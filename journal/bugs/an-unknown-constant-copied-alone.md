@@ -16,3 +16,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 A third person found the mirror image. `UNKNOWN` itself, put over an unknown constant, wrote nothing and threw nothing, even in a process that had never read that constant. It now throws unless that constant is all that the process has read as `UNKNOWN`.
 In that one case a `put` cannot be told from a write-back, and keeps what is stored. `VersionsTest.theConstantUnknownItselfIsRefusedRatherThanDroppedOverAnUnknownConstant` failed before.
+
+A fourth person judged that last case to be no bug. objects.md promised before any of these fixes that an old program reads such a constant as `UNKNOWN` "and keeps it until it writes another", and `UNKNOWN` is not another. A record's field has always behaved so.
+The write-back and the literal `UNKNOWN` are the same call with the same arguments, so writing it would lose the constant, and throwing would break that promise. The program reads back what it has put, and `overwrite` stores the name itself. `VersionsTest.aPutOfWhatWasReadKeepsAnUnknownConstantAndAnOverwriteReplacesIt` holds both.

@@ -291,6 +291,23 @@ class VersionsTest {
     }
 
     @Test
+    void aPutOfWhatWasReadKeepsAnUnknownConstantAndAnOverwriteReplacesIt() {
+        enum Seen {
+            UNKNOWN
+        }
+        ObjectMapper<Seen> mapper = ObjectMapper.of(Seen.class);
+        byte[] quarantined = ObjectMapper.of(NewStatus.class).encode(NewStatus.QUARANTINED);
+        ShareWriter statuses = shareWith(quarantined);
+        assertThat(mapper.get(statuses, KEY)).isEqualTo(Seen.UNKNOWN);
+
+        mapper.put(statuses, KEY, Seen.UNKNOWN);
+        assertThat(statuses.get(KEY)).isEqualTo(quarantined);
+
+        mapper.overwrite(statuses, KEY, Seen.UNKNOWN);
+        assertThat(ObjectMapper.of(String.class).get(statuses, KEY)).isEqualTo("UNKNOWN");
+    }
+
+    @Test
     void anUpdateOfANestedRecordKeepsItsUnknownFields() {
         old.update(share, KEY, Update.set("weight", 2));
         assertThat(share.hasRead(KEY)).isFalse();
