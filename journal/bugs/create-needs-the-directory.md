@@ -13,7 +13,10 @@ A force may take a version from a group's log. A forced group reads the director
 
 **Cost.** A deletion takes one more entry in the share's group, and **cannot begin while that group is down**. Before, it began, and finished when the group was back.
 Without the directory, `create` takes 0.3 s longer. It still fails for a share whose deletion has been asked for and not called off, since only the directory can decide that, and for one whose move the directory has not seen end.
-It also fails for a group's shares if the version that the group has logged was lost to all running servers.
+It also fails for a group's shares if the version that the group has logged was lost to all running servers, until the directory is forced.
 `NoteDeletion`, `Vouch` and `Agreed` between servers are new, and a group's log and checkpoint have changed.
 
 **Test.** `LateOrdersTest.withoutTheDirectoryAShareThatExistsCanBeCreated`, which failed before the fix. The stories after it hold each condition, and fail if that is taken out: the note in the copy, the version, the move, the force, and the order of note and ticket. The first reproduction, on real servers, no longer shows.
+
+**Review.** A second person read the argument against moves, called-off moves, deposed leaders and forced groups, and found no hole there. It broke after a force of the directory, which uses versions again: a gateway that still had the lost history had a higher version than a new ticket, so a group vouched for a share whose deletion had begun.
+Groups now compare the number of forces first. `ForkedDirectoryTest.aGroupDoesNotVouchForALostHistoryOnceADeletionHasBegunInTheForcedOne` failed before. It asks that gateway directly, as the story's own process had left it by then.

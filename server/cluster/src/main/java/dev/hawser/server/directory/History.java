@@ -20,6 +20,8 @@ public record History(long version, Eras eras, int forces, int term) {
     /** Every update of a copy carries them all. */
     private static final int MAX_ERAS = 1_024;
 
+    private static final int VERSION_BITS = 40;
+
     /** What another history is to this one. */
     public enum Relation {
         /** This one holds all of it. */
@@ -36,6 +38,11 @@ public record History(long version, Eras eras, int forces, int term) {
 
     public Bookmark bookmark() {
         return new Bookmark(Directory.GROUP, eras.at(version), version);
+    }
+
+    /** Returns the version as a number that also rises across a force, after which versions are used again. */
+    public long risingVersion() {
+        return ((long) forces << VERSION_BITS) + version;
     }
 
     /** Tells whether the bookmark lies in this history. One that is too old to tell is taken to. */

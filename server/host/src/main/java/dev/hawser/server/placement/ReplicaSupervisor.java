@@ -188,7 +188,7 @@ final class ReplicaSupervisor {
         if (service.awaitsDirectory()) {
             reading.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
-                    fresh -> service.learnAfresh(fresh.shares(), fresh.version(), status.term()));
+                    fresh -> service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term()));
         }
         service.pursueMoves().forEach(this::endMove);
         GroupEntry entry = directory.layout().group(group);

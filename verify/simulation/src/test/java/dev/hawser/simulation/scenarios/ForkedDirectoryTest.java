@@ -14,14 +14,17 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,6 +105,59 @@ class ForkedDirectoryTest {
 
         assertThat(keys(gateway, "public")).isEmpty();
         assertThat(status(gateway).problems()).isEmpty();
+    }
+
+    /** The lost history has got further than the forced one, so the copy's version is higher than that of the deletion's ticket. */
+    @Test
+    void aGroupDoesNotVouchForALostHistoryOnceADeletionHasBegunInTheForcedOne() {
+        cluster = start(Shape.plain(1, 2, 2));
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        SimulatedServer directory =
+                cluster.server(status(gateway).groups().get(0).leader());
+        SimulatedServer holder = cluster.server(status(gateway).groups().get(2).leader());
+        put(gateway, "first", "takes group 1");
+        SimulatedClient creator = put(gateway, "yard", "box");
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        for (int i = 0; i < 20; i++) {
+            await(creator.hawser().deleteAsync("absent"));
+        }
+        cluster.meshes()
+                .tap((from, to, parcel) -> (from == gateway.id()) == (to.server() == gateway.id())
+                        || messagesForServer(to, parcel).stream()
+                                .noneMatch(message -> message instanceof ToServer.DirectoryUpdate
+                                        || message instanceof ToServer.OtherHistory
+                                        || message instanceof ToServer.Decided));
+        List.of(directory, holder, other).forEach(SimulatedServer::cutPower);
+        putBack(List.of(other.id()), copies);
+        directory.swapDisk(new SimulatedDisk(dice.fork()));
+        directory.start();
+        passSeconds(3);
+        admin(other, "force-rejoin", Order.forGroup(0));
+        admin(other, "force-rejoin", Order.forGroup(1));
+        passSeconds(7);
+        holder.start();
+        passSeconds(3);
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.Delete);
+        var deletion = cluster.connect(cluster.newClient(0, List.of(other)), List.of())
+                .hawser()
+                .deleteAsync("yard");
+        passSeconds(15);
+        assertThat(deletion).isCompletedExceptionally();
+        assertThat(Objects.requireNonNull(other.catalog().share("yard")).deleting())
+                .isTrue();
+        assertThat(Objects.requireNonNull(gateway.catalog().share("yard")).deleting())
+                .isFalse();
+
+        var keeping = new CompletableFuture<Boolean>();
+        gateway.catalog()
+                .keep(
+                        List.of("yard"),
+                        gateway.process().newLoop("creator", 10),
+                        Answer.of(keeping::complete, problem -> keeping.complete(false)));
+        passSeconds(15);
+
+        assertThat(keeping).isCompletedWithValue(false);
     }
 
     @Test
@@ -397,20 +453,22 @@ class ForkedDirectoryTest {
     }
 
     private static boolean isAnOrderToForce(Mailbox to, byte[] parcel) {
-        if (to.kind() != Mailbox.Kind.SERVER) {
-            return false;
-        }
-        var in = new ByteReader(parcel);
-        // The sender's time, which in a parcel that was passed on follows its id.
-        if (in.readLong() < 0) {
-            in.skip(Long.BYTES);
-        }
-        while (in.hasMore()) {
-            if (ToServer.read(in) instanceof ToServer.ForceRejoin) {
-                return true;
+        return messagesForServer(to, parcel).stream().anyMatch(ToServer.ForceRejoin.class::isInstance);
+    }
+
+    private static List<ToServer> messagesForServer(Mailbox to, byte[] parcel) {
+        List<ToServer> messages = new ArrayList<>();
+        if (to.kind() == Mailbox.Kind.SERVER) {
+            var in = new ByteReader(parcel);
+            // The sender's time, which in a parcel that was passed on follows its id.
+            if (in.readLong() < 0) {
+                in.skip(Long.BYTES);
+            }
+            while (in.hasMore()) {
+                messages.add(ToServer.read(in));
             }
         }
-        return false;
+        return messages;
     }
 
     private void assertHasStopped(SimulatedServer server) {

@@ -6,6 +6,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -35,6 +37,7 @@ import java.util.function.LongFunction;
  * <p>That must also work while the directory has no leader. So the share's group logs the ticket's version before the ticket is given out,
  * and can then <em>vouch</em> for a server's copy of the directory: no ticket is of a later version, and the share has not left the group
  * since. If such a copy has no note, then each ticket's note has been taken away, by an order that made the ticket lapse.
+ * Groups compare {@linkplain History#risingVersion rising versions}, since a history that a force has lost may have got further.
  */
 public final class Deletions {
     private final Loop loop;
@@ -116,21 +119,21 @@ public final class Deletions {
                 // A creation has taken the note away already, and later ones would not know of this ticket.
                 askToConfirm(id, confirmation, answer);
             } else {
-                noteInGroup(share, copy.version(), answer.after(confirmation.ask()));
+                noteInGroup(share, Objects.requireNonNull(copy.latest()).history(), answer.after(confirmation.ask()));
             }
         }));
     }
 
     /** Answers with a ticket of the version, once the group that has the share in that version has logged it. */
-    private void noteInGroup(ShareEntry share, long version, Answer<Ticket> answer) {
+    private void noteInGroup(ShareEntry share, History history, Answer<Ticket> answer) {
         var first = new First<>(answer);
         long deadlineMicros = loop.nowMicros() + paths.silence().patienceMicros();
         repeatUntil(first, () -> {
             if (loop.nowMicros() < deadlineMicros) {
                 ask(
                         share.group(),
-                        request -> new ToGroup.NoteDeletion(request, version),
-                        () -> first.accept(client.drawTicket(version, List.of())));
+                        request -> new ToGroup.NoteDeletion(request, history.risingVersion()),
+                        () -> first.accept(client.drawTicket(history.version(), List.of())));
             } else {
                 first.fail(new Problem(
                         Problem.Code.UNAVAILABLE,
@@ -197,7 +200,7 @@ public final class Deletions {
         byGroup.forEach((group, shares) -> {
             List<Integer> ids = shares.stream().map(ShareEntry::id).toList();
             List<Integer> moves = shares.stream().map(ShareEntry::moves).toList();
-            ask(group, request -> new ToGroup.Vouch(request, known.version(), ids, moves), () -> {
+            ask(group, request -> new ToGroup.Vouch(request, known.history().risingVersion(), ids, moves), () -> {
                 awaited.remove(group);
                 if (awaited.isEmpty()) {
                     answer.accept(known);
