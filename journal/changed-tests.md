@@ -76,6 +76,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
 | `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. |
 | The harsh seeds | A quarter of them end with one more act, `ForcedMoves`. What they play before it is unchanged. |
+| The act `ForcedMoves` | Three in ten runs force the directory instead, and half of those a group as well. Its orders come from an operator's tool, which a gateway takes while no group has a leader. The judge is the same. |
 | `GatewaysInAnOutageTest` and `ReachableServerTest` | Processes must find the stores in 8 s and not 120, and in 10 s and not 20. |
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |

@@ -3,6 +3,7 @@ package dev.hawser.server;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -101,6 +102,11 @@ record GroupServices(
         @Override
         public List<ShareEntry> pursueMoves() {
             return store.pursueMoves();
+        }
+
+        @Override
+        public List<RecallMoves> movesLostBy(Shares shares) {
+            return store.movesLostBy(shares);
         }
 
         @Override

@@ -509,6 +509,63 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** A group's leader has told the directory of all moves that it has lost in so many forces. */
+    record NoteHeard(int group, int forces) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.directory().history().forces() == forces && state.layout().unheardGroups().contains(group)
+                    ? state.with(state.layout().group(group).withUnheard(false))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(27).writeVarint(group).writeVarint(forces);
+        }
+    }
+
+    /**
+     * A group's leader tells the directory of moves that its log has, and that a force has hidden from the directory.
+     *
+     * @param moves how many moves have ended, which left the share in {@code group}
+     * @param movingTo where the next one goes, or 0
+     */
+    record RecallMoves(int share, int teller, int moves, int group, int movingTo) implements Command {
+        /** Tells whether the entry lacks any of this. Without a force it lacks at most the end of the move that is under way. */
+        public boolean isNewsTo(ShareEntry entry) {
+            boolean isSealedForAnother = moves == entry.moves()
+                    && teller == entry.group()
+                    && teller == group
+                    && movingTo != 0
+                    && movingTo != entry.movingTo();
+            return !entry.deleting() && (moves > entry.moves() || isSealedForAnother);
+        }
+
+        /** A group that has been heard is believed only if the entry names it. Any other may keep a copy that was given up. */
+        public boolean changes(Directory directory) {
+            ShareEntry entry = directory.shares().get(share);
+            return entry != null
+                    && isNewsTo(entry)
+                    && Math.max(group, movingTo) <= directory.layout().groupCount()
+                    && (teller == entry.group() || teller == entry.movingTo() || directory.layout().unheardGroups().contains(teller));
+        }
+
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            ShareEntry entry = directory.shares().get(share);
+            return entry != null && changes(directory)
+                    ? state.with(directory.with(directory.shares().with(entry.placed(group, moves, movingTo))))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(28).writeVarint(share).writeVarint(teller).writeVarint(moves);
+            out.writeVarint(group).writeVarint(movingTo);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -531,6 +588,8 @@ public sealed interface Command extends Message {
             case 21 -> new FinishDelete(in.readInt());
             case 22 -> new AskDelete(in.readInt(), in.readVarint());
             case 23 -> new CallOffDelete(in.readInt());
+            case 27 -> new NoteHeard(in.readInt(), in.readInt());
+            case 28 -> new RecallMoves(in.readInt(), in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 29 -> new HoldShares();
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));

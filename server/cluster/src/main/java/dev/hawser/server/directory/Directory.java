@@ -65,7 +65,7 @@ public record Directory(
         History next = history.nextIn(era, term, forces);
         return next.forces() > history.forces()
                 ? new Directory(
-                        cluster, secret, placement, next, provenance, layout.allStarted(), shares.skipping(idsToSkip))
+                        cluster, secret, placement, next, provenance, layout.afterForce(), shares.skipping(idsToSkip))
                 : new Directory(cluster, secret, placement, next, provenance, layout, shares);
     }
 

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param holders the servers that run a replica
  * @param unstarted the founders of an added group that have never started its replica. Each says so before it does. Such a run cannot
  *     have forgotten a vote, so a majority of them can start the group without the others
+ * @param unheard whether the directory has been forced, and the group has yet to tell it of the moves of shares that it may have lost
  */
 public record GroupEntry(
         int number,
@@ -34,7 +35,7 @@ public record GroupEntry(
         List<Integer> wanted,
         List<Integer> holders,
         List<Integer> leaving,
-        List<Integer> unstarted) {
+        List<Integer> unstarted, boolean unheard) {
 
     static GroupEntry founded(int number, List<Integer> founders, long bornAfter, long addedIn, boolean isAdded) {
         List<Integer> sorted = founders.stream().sorted().toList();
@@ -49,7 +50,7 @@ public record GroupEntry(
                 sorted,
                 sorted,
                 List.of(),
-                isAdded ? sorted : List.of());
+                isAdded ? sorted : List.of(), false);
     }
 
     /** Tells whether the group is known to have had a leader, after which it never starts from empty disks. */
@@ -64,7 +65,7 @@ public record GroupEntry(
 
     GroupEntry preferring(int leader) {
         return new GroupEntry(
-                number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted);
+                number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted, unheard);
     }
 
     GroupEntry replacing(int from, int to) {
@@ -80,7 +81,7 @@ public record GroupEntry(
                 next,
                 union(holders, next),
                 leaving,
-                unstarted);
+                unstarted, unheard);
     }
 
     GroupEntry settled(Position reached) {
@@ -96,13 +97,13 @@ public record GroupEntry(
                 wanted,
                 wanted,
                 nowLeaving,
-                unstarted.stream().filter(wanted::contains).toList());
+                unstarted.stream().filter(wanted::contains).toList(), unheard);
     }
 
     GroupEntry startedBy(List<Integer> servers) {
         List<Integer> others = without(unstarted, servers);
         return new GroupEntry(
-                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, others);
+                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, others, unheard);
     }
 
     GroupEntry releasedBy(int server) {
@@ -118,7 +119,11 @@ public record GroupEntry(
                 wanted,
                 holders,
                 stillLeaving,
-                unstarted);
+                unstarted, unheard);
+    }
+
+    GroupEntry withUnheard(boolean isUnheard) {
+        return new GroupEntry(number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, unstarted, isUnheard);
     }
 
     void write(ByteWriter out) {
@@ -127,7 +132,7 @@ public record GroupEntry(
                 .writeVarint(bornAfter)
                 .writeLong(addedIn));
         out.writeVarint(preferredLeader).writeVarint(move);
-        out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted);
+        out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted).writeBoolean(unheard);
     }
 
     static GroupEntry read(ByteReader in) {
@@ -142,7 +147,7 @@ public record GroupEntry(
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
-                in.readList(ByteReader::readInt));
+                in.readList(ByteReader::readInt), in.readBoolean());
     }
 
     private static List<Integer> union(List<Integer> first, List<Integer> second) {

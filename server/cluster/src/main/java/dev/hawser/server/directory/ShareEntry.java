@@ -45,7 +45,11 @@ public record ShareEntry(
     }
 
     ShareEntry afterMove(int to) {
-        return new ShareEntry(id, name, generation, to, firstGroup, moves + 1, 0, false, deleting, deletionAskedAt);
+        return placed(to, moves + 1, 0);
+    }
+
+    ShareEntry placed(int in, int endedMoves, int to) {
+        return new ShareEntry(id, name, generation, in, firstGroup, endedMoves, to, false, deleting, deletionAskedAt);
     }
 
     ShareEntry beingDeleted() {

@@ -150,6 +150,13 @@ final class StatusDigest {
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
                 .forEach(group -> group.trouble().ifPresent(problems::add));
+        List<Integer> awaited = groups.stream()
+                .filter(group -> group.entry.unheard() && group.leader() == 0)
+                .map(group -> group.entry.number())
+                .toList();
+        if (!awaited.isEmpty()) {
+            problems.add("the directory has been forced, so other groups that are forced serve nobody until groups %s have a leader".formatted(awaited));
+        }
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())
                 .flatMap(report -> report.lostShares().stream())

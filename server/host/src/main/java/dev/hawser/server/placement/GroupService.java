@@ -3,6 +3,7 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -34,6 +35,11 @@ public interface GroupService {
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {
+        return List.of();
+    }
+
+    /** Returns what a leader should tell the directory of moves that these shares lack. */
+    default List<RecallMoves> movesLostBy(Shares shares) {
         return List.of();
     }
 

@@ -12,7 +12,6 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Outage;
-import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +33,7 @@ final class ReplicaSupervisor {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
+    private static final int RECALLS_AT_ONCE = 16;
 
     private final Control control;
     private final int group;
@@ -46,7 +47,7 @@ final class ReplicaSupervisor {
     private final SingleFlight checking = new SingleFlight();
     private final SingleFlight reading = new SingleFlight();
     private final SingleFlight settling = new SingleFlight();
-    private final Set<Command.EndMove> ending = new HashSet<>();
+    private final Set<Command> telling = new HashSet<>();
     private long nextHandOverMicros;
     private long publishedAtMicros;
     private long cpuMicrosAtPublishing;
@@ -188,10 +189,24 @@ final class ReplicaSupervisor {
         if (service.awaitsDirectory()) {
             reading.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
-                    fresh -> service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term()));
+                    fresh -> {
+                        // This group and the directory may have lost the same move, of which then only its target knows.
+                        if (fresh.layout().unheardGroups().isEmpty()) {
+                            service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
+                        }
+                    });
         }
-        service.pursueMoves().forEach(this::endMove);
+        service.pursueMoves().forEach(share -> tell(new Command.EndMove(share.id(), share.moves() + 1, group)));
+        movesLostBy(directory).limit(RECALLS_AT_ONCE).forEach(this::tell);
         GroupEntry entry = directory.layout().group(group);
+        if (entry.unheard()) {
+            // A deposed leader may lack moves that its group has.
+            rounds.proveLead(replica, () -> {
+                if (leads(replica.status(), status.term()) && movesLostBy(directory).findAny().isEmpty()) {
+                    tell(new Command.NoteHeard(group, directory.history().forces()));
+                }
+            });
+        }
         if (mustSettle(status, entry) || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
             checking.run(
@@ -222,11 +237,14 @@ final class ReplicaSupervisor {
         }
     }
 
-    private void endMove(ShareEntry share) {
-        var end = new Command.EndMove(share.id(), share.moves() + 1, group);
-        if (ending.add(end)) {
-            Answer<Directory> answer = Answer.of(directory -> ending.remove(end), problem -> ending.remove(end));
-            control.loop().execute(() -> control.client().submit(end, answer.on(loop)));
+    private Stream<Command.RecallMoves> movesLostBy(Directory directory) {
+        return service.movesLostBy(directory.shares()).stream().filter(recall -> recall.changes(directory));
+    }
+
+    private void tell(Command news) {
+        if (telling.add(news)) {
+            Answer<Directory> answer = Answer.of(directory -> telling.remove(news), problem -> telling.remove(news));
+            control.loop().execute(() -> control.client().submit(news, answer.on(loop)));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
@@ -126,6 +127,11 @@ public final class StoreGroup {
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves() {
         return leader == null || shares == null ? List.of() : leader.pursueMoves(shares);
+    }
+
+    /** Returns what a leader should tell the directory of moves that these shares lack. */
+    public List<RecallMoves> movesLostBy(Shares known) {
+        return leader == null ? List.of() : leader.movesLostBy(known);
     }
 
     public GroupReport report() {

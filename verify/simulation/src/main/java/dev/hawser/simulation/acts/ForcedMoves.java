@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A share keeps moving between two groups, and one of them loses the end of its log and is forced. Whatever is begun after that loss and
- * confirmed must stay. The oracles allow no loss at all, so this has a cluster of its own, in which the two groups have their own servers.
+ * confirmed must stay. Or the directory loses its last versions, which alone may cost no commit at all. The oracles allow no loss at all, so this has a cluster of its own, in which the two groups have their own servers.
  */
 public final class ForcedMoves {
     private static final String SHARE = "share1";
@@ -35,6 +35,7 @@ public final class ForcedMoves {
     private final SimulatedCluster cluster;
     private final List<SimulatedClient> writers = new ArrayList<>();
     private final List<String> confirmed = new ArrayList<>();
+    private final boolean forcesDirectory;
     private boolean hasLost;
     private int keys;
 
@@ -43,30 +44,26 @@ public final class ForcedMoves {
         this.timeline = timeline;
         int replicas = dice.oneOf(1, 3);
         timeline.note(() -> "act: a force amid moves, in a new cluster with " + replicas + " replicas");
-        cluster = new SimulatedCluster(Shape.plain(replicas, 3 * replicas, 3), dice.fork(), timeline);
+        forcesDirectory = dice.chance(0.3);
+        int groups = forcesDirectory ? 4 : 3;
+        cluster = new SimulatedCluster(Shape.plain(replicas, groups * replicas, groups), dice.fork(), timeline);
         if (tracesMessages) {
             Wiretap.traceMessages(cluster);
         }
     }
 
     public void play() {
-        Stage.set(cluster, 3, dice.fork());
-        int forced = dice.between(2, 3);
-        List<SimulatedServer> victims = dice.some(cluster.shape().replicas(), holdersOf(forced));
-        List<SimulatedServer> others = holdersOf(5 - forced);
-        SimulatedClient console = cluster.newClient(0);
+        int groups = cluster.shape().groups();
+        Stage.set(cluster, groups, dice.fork());
+        SimulatedClient console = cluster.newOperatorsTool();
         Timer moving = console.loop().every(dice.scaled(100_000, 1_500_000), () -> {
-            var unused = console.hawser().adminAsync("move", Json.write(Order.forMove(SHARE, dice.between(2, 3))));
+            var unused = console.hawser().adminAsync("move", Json.write(Order.forMove(SHARE, dice.between(2, groups))));
         });
         Timer joining = console.loop().every(Micros.ofSeconds(2), this::addWriter);
         addWriter();
         pass(1_000, 3_000);
 
-        lose(victims, others);
-        pass(3_000, 4_000);
-        boolean wasForced = force(forced, victims);
-        pass(1_000, 5_000);
-        others.forEach(SimulatedServer::start);
+        boolean wasForced = forcesDirectory ? forceTheDirectory() : forceAGroup();
         pass(3_000, 6_000);
         moving.cancel();
         joining.cancel();
@@ -75,6 +72,62 @@ public final class ForcedMoves {
         if (wasForced) {
             judge();
         }
+    }
+
+    private boolean forceAGroup() {
+        int forced = dice.between(2, 3);
+        List<SimulatedServer> victims = dice.some(cluster.shape().replicas(), holdersOf(forced));
+        List<SimulatedServer> others = holdersOf(5 - forced);
+        lose(victims, others);
+        pass(3_000, 4_000);
+        boolean wasForced = force(forced, victims);
+        pass(1_000, 5_000);
+        others.forEach(SimulatedServer::start);
+        return wasForced;
+    }
+
+    /** Its servers, which also have group 1, lose their disks. It goes on from old copies on the gateways, while the other groups are off. One of those may have to be forced too. */
+    private boolean forceTheDirectory() {
+        int alsoForced = dice.chance(0.5) ? dice.between(2, 4) : 0;
+        hasLost = alsoForced == 0;
+        List<SimulatedServer> victims = holdersOf(0);
+        List<List<SimulatedServer>> others = List.of(holdersOf(2), holdersOf(3), holdersOf(4));
+        List<SimulatedDisk> copies =
+                cluster.gateways().stream().map(gateway -> gateway.disk().copy()).toList();
+        List<SimulatedServer> damaged = alsoForced == 0 ? List.of() : others.get(alsoForced - 2);
+        SimulatedDisk oldDisk = damaged.size() > 1 ? damaged.get(0).disk().copy() : new SimulatedDisk(dice.fork());
+        pass(1, 4_000);
+        if (dice.chance(0.5)) {
+            // The groups finish their moves alone, and keep their sealed copies.
+            victims.forEach(SimulatedServer::cutPower);
+            pass(1, 2_000);
+        }
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        hasLost = true;
+        for (SimulatedServer server : damaged) {
+            server.swapDisk(server.equals(damaged.get(0)) ? oldDisk : new SimulatedDisk(dice.fork()));
+        }
+        for (int i = 0; i < copies.size(); i++) {
+            cluster.gateways().get(i).swapDisk(copies.get(i));
+            cluster.gateways().get(i).start();
+        }
+        for (SimulatedServer victim : victims) {
+            victim.swapDisk(new SimulatedDisk(dice.fork()));
+            victim.start();
+        }
+        pass(3_000, 4_000);
+        Violation.require(orderForce(0) && orderForce(1), () -> "the force is refused");
+        pass(7_000, 12_000);
+        boolean wasForced = true;
+        for (List<SimulatedServer> holders : dice.some(others.size(), others)) {
+            holders.forEach(SimulatedServer::start);
+            if (holders.equals(damaged)) {
+                pass(3_000, 4_000);
+                wasForced = force(alsoForced, damaged);
+            }
+            pass(0, 5_000);
+        }
+        return wasForced;
     }
 
     /** Of three replicas, one is gone for good. The others have old disks, or one has been cut off and the other has an empty disk. */
@@ -136,7 +189,7 @@ public final class ForcedMoves {
     }
 
     private boolean orderForce(int group) {
-        SimulatedClient operator = cluster.newClient(0);
+        SimulatedClient operator = cluster.newOperatorsTool();
         CompletableFuture<String> order =
                 operator.hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(group)));
         cluster.await(order::isDone, PATIENCE_MICROS, () -> "the force is answered");
@@ -151,7 +204,7 @@ public final class ForcedMoves {
         do {
             Violation.require(
                     timeline.nowMicros() < endMicros,
-                    () -> "the move does not end: " + status(reader).problems());
+                    () -> "the move does not end: " + cluster.gateways().get(0).catalog().share(SHARE) + status(reader).problems());
             pass(1_000, 1_000);
         } while (!status(reader).movingShares().isEmpty());
         pass(1_000, 1_000);

@@ -17,6 +17,7 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -224,6 +225,38 @@ class LostMoveTest {
         loseAndForce(List.of(stores.get(1)));
 
         assertThat(confirmations).isEmpty();
+    }
+
+    /** The source has sealed the share since, so the directory's word that it has stayed must not bring that copy back. */
+    @Test
+    void aLateWordThatTheMoveWasCalledOffTakesNoCommitFromItsTarget() {
+        Runnable mendPieces = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        order(3);
+        saveDisksOf(2);
+        List<Runnable> late = new ArrayList<>();
+        Runnable mendSource = holdBackRequestsToTheDirectory(2, late);
+        order(2);
+        mendSource.run();
+        loseAndForce(List.of(stores.get(1)));
+        Runnable mendTarget = holdBackRequestsToTheDirectory(3, new ArrayList<>());
+        mendPieces.run();
+        story.passMillis(3_000);
+        add(story.connect(SHARE), 10);
+
+        late.forEach(Runnable::run);
+        story.passMillis(1_000);
+        mendTarget.run();
+        restartGateway();
+
+        assertThat(count(story.connect(SHARE))).isEqualTo(110);
+    }
+
+    private Runnable holdBackRequestsToTheDirectory(int group, List<Runnable> deliveries) {
+        var meshes = story.cluster.meshes();
+        return meshes.tap((from, to, parcel) -> from != stores.get(group - 1).id()
+                || to.kind() != Mailbox.Kind.GROUP
+                || to.number() != 0
+                || !deliveries.add(() -> meshes.deliverLate(from, to, parcel)));
     }
 
     private void assertNothingIsLostWhenTheTargetReturns() {

@@ -94,6 +94,9 @@ public final class Copies {
 
     /** Takes a request from the leader of a move's target. */
     public void onAsk(int server, ToGroup.AskPiece ask) {
+        if (!ask.salvages() && state.moves().isSealedForAnother(ask.share(), ask.move(), ask.target())) {
+            return;
+        }
         Moves.Pass pass = ask.number() == 0 && !open.containsKey(ask.pass())
                 ? state.moves().passFor(ask.share(), ask.move(), ask.since())
                 : null;

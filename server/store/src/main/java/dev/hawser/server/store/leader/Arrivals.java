@@ -144,7 +144,7 @@ final class Arrivals {
                     since,
                     place.cutAt(),
                     0,
-                    caughtUp));
+                    caughtUp, salvages));
         }
 
         private void ask(ToGroup.AskPiece ask) {
@@ -199,7 +199,7 @@ final class Arrivals {
                         ask.since(),
                         ask.cutAt(),
                         piece.number() + 1,
-                        false));
+                        false, ask.salvages()));
                 return;
             }
             int pieces = piece.number() + 1;

@@ -100,7 +100,7 @@ final class Departures {
                     onAsk(
                             server,
                             new ToGroup.AskPiece(
-                                    ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false));
+                                    ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false, ask.salvages()));
                 }
             });
         }

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.store.leader.Batcher.Haste;
@@ -7,6 +8,7 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Moves;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Does what the directory's entries ask of one group. The copy that it goes by may be old, since each command names its move. */
 final class MoveOrders {
@@ -17,8 +19,11 @@ final class MoveOrders {
     private final Arrivals arrivals;
     private final Salvage salvage;
 
-    /** The last revision of the shares in which no move had ended that the group's log lacks. */
-    private long agreedRevision;
+    /** The last shares in which no move had ended that the group's log lacks. A forced directory uses the numbers of revisions again. */
+    private @Nullable Shares agreed;
+
+    /** The last shares that lacked no move of the group's log. */
+    private @Nullable Shares complete;
 
     MoveOrders(int group, Moves moves, Batcher batcher, Arrivals arrivals, Salvage salvage) {
         this.salvage = salvage;
@@ -72,9 +77,43 @@ final class MoveOrders {
         return ended;
     }
 
+    /** Returns what the directory should be told of moves that a force has hidden from it. */
+    List<RecallMoves> lostBy(Shares shares) {
+        List<RecallMoves> lost = new ArrayList<>();
+        // A share can still be sealed for a target that has yet to hear of the force.
+        for (int id : shares == complete ? moves.sharesInTransit() : moves.noted()) {
+            ShareEntry share = shares.get(id);
+            if (share != null && knownOf(share).isNewsTo(share)) {
+                lost.add(knownOf(share));
+            }
+        }
+        complete = lost.isEmpty() ? shares : null;
+        return lost;
+    }
+
+    private RecallMoves knownOf(ShareEntry entry) {
+        int share = entry.id();
+        Moves.Place place = moves.placeOf(share);
+        if (salvage.isWronglyKept(entry)) {
+            // That takes the number of one more move, so that the target and all gateways look for the share afresh.
+            return new RecallMoves(share, group, place.move() + 1, place.otherGroup(), 0);
+        }
+        // A share that is here names no other group, and nor does one that is kept as lost.
+        if (place.otherGroup() == 0) {
+            return new RecallMoves(share, group, place.move(), group, 0);
+        }
+        if (place.stage() == Moves.Stage.ARRIVING) {
+            return new RecallMoves(share, group, place.move() - 1, place.otherGroup(), group);
+        }
+        // A copy is freed only after its move has ended.
+        return moves.sealedBy(share) > 0
+                ? new RecallMoves(share, group, place.move() - 1, group, place.otherGroup())
+                : new RecallMoves(share, group, place.move(), place.otherGroup(), 0);
+    }
+
     /** Returns the shares whose last moves have ended, though the log lacks that. */
     private List<ShareEntry> missedIn(Shares shares) {
-        if (shares.revision() == agreedRevision) {
+        if (shares == agreed) {
             return List.of();
         }
         List<ShareEntry> missed = shares.stream()
@@ -84,7 +123,7 @@ final class MoveOrders {
                         || moves.placeOf(share.id()).move() > 0)
                 .filter(share -> moves.lacks(share.id(), share.moves(), share.group() == group))
                 .toList();
-        agreedRevision = missed.isEmpty() ? shares.revision() : agreedRevision;
+        agreed = missed.isEmpty() ? shares : null;
         return missed;
     }
 }

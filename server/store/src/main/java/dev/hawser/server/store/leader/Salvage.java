@@ -94,7 +94,7 @@ final class Salvage {
         for (ShareEntry share : missed) {
             if (moves.lacks(share.id(), share.moves(), false)) {
                 setAside(share, share.moves(), share.group());
-            } else {
+            } else if (!isWronglyKept(share)) {
                 lookFor(share, wanted);
             }
         }
@@ -133,6 +133,16 @@ final class Salvage {
     /** Tells whether the share's target may serve it already, so that it is too late to call the move off. */
     boolean isAboutToBeSetAside(int share) {
         return moves.lacks(share, leavingBy.getOrDefault(share, 0), false);
+    }
+
+    /**
+     * Tells whether the directory has heard late of a calling off that this group has lost. The group has sealed the share for the target
+     * since, which may have confirmed commits, so its own copy must not come back.
+     */
+    boolean isWronglyKept(ShareEntry share) {
+        return share.group() == context.group()
+                && moves.sealedBy(share.id()) > 0
+                && moves.isSealedForAnother(share.id(), share.moves(), context.group());
     }
 
     /** Returns the shares of which no group has a whole copy. */

@@ -135,10 +135,16 @@ public final class Moves {
         return shares;
     }
 
-    /** Returns those of some shares of which the group has a note. */
-    public List<Integer> notedAmong(IdRanges ids) {
+    /** Returns the shares of which the group has a note. */
+    public List<Integer> noted() {
         List<Integer> noted = new ArrayList<>();
         places.forEach((share, place) -> noted.add(share));
+        return noted;
+    }
+
+    /** Returns those of some shares of which the group has a note. */
+    public List<Integer> notedAmong(IdRanges ids) {
+        List<Integer> noted = noted();
         noted.removeIf(share -> !ids.contains(share));
         return noted;
     }
@@ -173,6 +179,12 @@ public final class Moves {
     public boolean mayLeave(int share, int move) {
         Place place = placeOf(share);
         return place.stage == Stage.HERE && place.move == move - 1 && !state.deleted.contains(share);
+    }
+
+    /** Tells whether the move has taken the share to another group than this one. After a force, the directory may be wrong about that. */
+    public boolean isSealedForAnother(int share, int move, int target) {
+        Place place = placeOf(share);
+        return place.stage == Stage.GONE && place.move == move && place.otherGroup != target;
     }
 
     /**

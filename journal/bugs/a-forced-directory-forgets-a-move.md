@@ -1,0 +1,14 @@
+# A forced directory forgets a move, and the share goes back to an old copy
+
+Reports: none. Harm: lost data. State: fixed.
+
+**How it showed.** In stories written to break the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). Group 0 was forced while every server that knew of a move was off. The next move then gave the source's sealed copy to a second group, and ten commits vanished, though no group that held the share had lost anything.
+If the source had freed its copy, the next move never ended. If the first move had only reached its seal, the share stayed unavailable. And if the source was forced too, it served the share beside the target, and what it confirmed vanished at the next move.
+
+**Cause.** That fix covered a log that is behind the directory, and not a directory that is behind the logs. Such a directory gives the numbers of moves out again.
+
+**Fix.** A leader whose log is ahead of the directory tells it so (`RecallMoves`). A sealed copy goes only to the target that it was sealed for, or to a holder that has lost the share. A forced directory marks every group as unheard, until its leader has proved its lead and has nothing left to tell. While any group is unheard, a group that was forced serves nobody.
+
+**Cost.** If the directory and another group are both forced, that group stays unavailable until every group has had a leader. `status` names those that are awaited. Groups that were not forced do not wait. The directory has two more commands and a flag for each group, and `AskPiece` has a flag.
+
+**Test.** `ForgottenMoveTest`, all four of which failed before the fix. Three in ten runs of the act `ForcedMoves` now force the directory, and half of those a group as well. Without the fix, 23 of 100 runs of the act failed.
