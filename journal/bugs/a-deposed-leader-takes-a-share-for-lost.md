@@ -11,3 +11,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** One more round of the log before a share is called lost, and one more command of the log.
 
 **Test.** `DeposedHolderTest`, which fails without the fix. It takes the place of the seed in `SeedsTest`.
+
+**Review.** A second person read every way in which a leader ends a move, and found none that a deposed one can abuse without a force. 1,500 harsh seeds lost no commit.

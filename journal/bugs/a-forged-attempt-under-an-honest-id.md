@@ -14,4 +14,6 @@ An answer to `Resolve` still names only the attempt's number. A client asks for 
 
 **Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` is expected to fail. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
 
+**Review.** A second person followed the digest through votes, withdrawals, rechecks and checkpoints, and found no way for two copies of one honest attempt to differ. 1,500 harsh seeds tore no commit.
+
 **For users.** If a transaction's outcome has to be resolved, the answer may be about other work that a rule-breaking client of the same identity sent under its id, so give programs that do not trust each other different identities.

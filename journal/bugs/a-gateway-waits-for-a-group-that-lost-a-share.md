@@ -11,3 +11,5 @@ Reports: none. Harm: hang. State: fixed.
 **Cost.** None.
 
 **Test.** `LostMoveTest.aGatewayFindsAShareThatHasLeftAGroupWhichHasLostAllTraceOfIt`, which failed before the fix.
+
+**Review.** A second person replayed the seed 1047002349 on the code that it had failed on. It fails there, and passes with this fix alone.

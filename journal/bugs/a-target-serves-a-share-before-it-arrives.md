@@ -12,4 +12,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Test.** `LostMoveTest.aTargetConfirmsNothingBeforeTheFirstPieceOfAShareThatWasSetAside` and `norDoesOneWhoseCopyOfTheDirectoryLacksTheShare`, which failed before the fix.
 
-**Review.** The first fix asked the leader's copy of the directory, and a second person showed that the bug remained if that copy lacked the share.
+**Review.** The first fix asked the leader's copy of the directory, and a second person showed that the bug remained if that copy lacked the share. A third read the present fix and ran 1,500 harsh seeds, and it held.

@@ -54,6 +54,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -540,6 +541,56 @@ class BackupTest {
                     .as("the program is only delayed")
                     .doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void boxesThatHopThroughShortLivedSharesAreEachRestoredOnce() throws IOException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            var stopping = new AtomicBoolean();
+            List<CompletableFuture<Void>> hoppers = Stream.of("a", "b", "c")
+                    .map(box -> hop(application, box, stopping))
+                    .toList();
+            try {
+                Cut.take(cluster.connect(), Duration.ofSeconds(60)).writeTo(file);
+            } finally {
+                stopping.set(true);
+            }
+            hoppers.forEach(CompletableFuture::join);
+        }
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser reader = restored.connect();
+
+            assertThat(reader.open(reader.list("")))
+                    .filteredOn(share -> share.counter("boxes").get(reader.snapshot()) != 0)
+                    .extracting(share -> share.name().substring(0, 1))
+                    .containsExactlyInAnyOrder("a", "b", "c");
+        }
+    }
+
+    /** Keeps moving a box into a new share, and deleting the one that it has left. */
+    private static CompletableFuture<Void> hop(Hawser application, String box, AtomicBoolean stopping) {
+        SharedCounter first = application.create(box + 0).counter("boxes");
+        application.runAsync(tx -> first.add(tx, 1)).join();
+        Runnable hopping = () -> {
+            SharedCounter here = first;
+            for (int i = 1; !stopping.get(); i++) {
+                SharedCounter from = here;
+                SharedCounter to = application.create(box + i).counter("boxes");
+                Outcome<?> outcome = application
+                        .runAsync(tx -> {
+                            from.add(tx, -1);
+                            to.add(tx, 1);
+                        })
+                        .join();
+                assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+                application.delete(box + (i - 1));
+                here = to;
+            }
+        };
+        return CompletableFuture.runAsync(hopping, task -> new Thread(task).start());
     }
 
     @Test

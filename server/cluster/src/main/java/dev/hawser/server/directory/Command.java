@@ -513,7 +513,8 @@ public sealed interface Command extends Message {
     record NoteHeard(int group, int forces) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.directory().history().forces() == forces && state.layout().unheardGroups().contains(group)
+            return state.directory().history().forces() == forces
+                            && state.layout().unheardGroups().contains(group)
                     ? state.with(state.layout().group(group).withUnheard(false))
                     : state;
         }
@@ -547,7 +548,9 @@ public sealed interface Command extends Message {
             return entry != null
                     && isNewsTo(entry)
                     && Math.max(group, movingTo) <= directory.layout().groupCount()
-                    && (teller == entry.group() || teller == entry.movingTo() || directory.layout().unheardGroups().contains(teller));
+                    && (teller == entry.group()
+                            || teller == entry.movingTo()
+                            || directory.layout().unheardGroups().contains(teller));
         }
 
         @Override

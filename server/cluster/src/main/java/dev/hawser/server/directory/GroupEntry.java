@@ -35,7 +35,8 @@ public record GroupEntry(
         List<Integer> wanted,
         List<Integer> holders,
         List<Integer> leaving,
-        List<Integer> unstarted, boolean unheard) {
+        List<Integer> unstarted,
+        boolean unheard) {
 
     static GroupEntry founded(int number, List<Integer> founders, long bornAfter, long addedIn, boolean isAdded) {
         List<Integer> sorted = founders.stream().sorted().toList();
@@ -50,7 +51,8 @@ public record GroupEntry(
                 sorted,
                 sorted,
                 List.of(),
-                isAdded ? sorted : List.of(), false);
+                isAdded ? sorted : List.of(),
+                false);
     }
 
     /** Tells whether the group is known to have had a leader, after which it never starts from empty disks. */
@@ -65,7 +67,8 @@ public record GroupEntry(
 
     GroupEntry preferring(int leader) {
         return new GroupEntry(
-                number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted, unheard);
+                number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted,
+                unheard);
     }
 
     GroupEntry replacing(int from, int to) {
@@ -81,7 +84,8 @@ public record GroupEntry(
                 next,
                 union(holders, next),
                 leaving,
-                unstarted, unheard);
+                unstarted,
+                unheard);
     }
 
     GroupEntry settled(Position reached) {
@@ -97,13 +101,25 @@ public record GroupEntry(
                 wanted,
                 wanted,
                 nowLeaving,
-                unstarted.stream().filter(wanted::contains).toList(), unheard);
+                unstarted.stream().filter(wanted::contains).toList(),
+                unheard);
     }
 
     GroupEntry startedBy(List<Integer> servers) {
         List<Integer> others = without(unstarted, servers);
         return new GroupEntry(
-                number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, others, unheard);
+                number,
+                founders,
+                bornAfter,
+                addedIn,
+                floor,
+                preferredLeader,
+                move,
+                wanted,
+                holders,
+                leaving,
+                others,
+                unheard);
     }
 
     GroupEntry releasedBy(int server) {
@@ -119,11 +135,24 @@ public record GroupEntry(
                 wanted,
                 holders,
                 stillLeaving,
-                unstarted, unheard);
+                unstarted,
+                unheard);
     }
 
     GroupEntry withUnheard(boolean isUnheard) {
-        return new GroupEntry(number, founders, bornAfter, addedIn, floor, preferredLeader, move, wanted, holders, leaving, unstarted, isUnheard);
+        return new GroupEntry(
+                number,
+                founders,
+                bornAfter,
+                addedIn,
+                floor,
+                preferredLeader,
+                move,
+                wanted,
+                holders,
+                leaving,
+                unstarted,
+                isUnheard);
     }
 
     void write(ByteWriter out) {
@@ -132,7 +161,11 @@ public record GroupEntry(
                 .writeVarint(bornAfter)
                 .writeLong(addedIn));
         out.writeVarint(preferredLeader).writeVarint(move);
-        out.writeInts(wanted).writeInts(holders).writeInts(leaving).writeInts(unstarted).writeBoolean(unheard);
+        out.writeInts(wanted)
+                .writeInts(holders)
+                .writeInts(leaving)
+                .writeInts(unstarted)
+                .writeBoolean(unheard);
     }
 
     static GroupEntry read(ByteReader in) {
@@ -147,7 +180,8 @@ public record GroupEntry(
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
                 in.readList(ByteReader::readInt),
-                in.readList(ByteReader::readInt), in.readBoolean());
+                in.readList(ByteReader::readInt),
+                in.readBoolean());
     }
 
     private static List<Integer> union(List<Integer> first, List<Integer> second) {

@@ -155,7 +155,9 @@ final class StatusDigest {
                 .map(group -> group.entry.number())
                 .toList();
         if (!awaited.isEmpty()) {
-            problems.add("the directory has been forced, so other groups that are forced serve nobody until groups %s have a leader".formatted(awaited));
+            problems.add(
+                    "the directory has been forced, so other groups that are forced serve nobody until groups %s have a leader"
+                            .formatted(awaited));
         }
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())

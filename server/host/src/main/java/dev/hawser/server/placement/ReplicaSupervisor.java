@@ -187,14 +187,12 @@ final class ReplicaSupervisor {
             return;
         }
         if (service.awaitsDirectory()) {
-            reading.run(
-                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
-                    fresh -> {
-                        // This group and the directory may have lost the same move, of which then only its target knows.
-                        if (fresh.layout().unheardGroups().isEmpty()) {
-                            service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
-                        }
-                    });
+            reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
+                // This group and the directory may have lost the same move, of which then only its target knows.
+                if (fresh.layout().unheardGroups().isEmpty()) {
+                    service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
+                }
+            });
         }
         service.pursueMoves().forEach(share -> tell(new Command.EndMove(share.id(), share.moves() + 1, group)));
         movesLostBy(directory).limit(RECALLS_AT_ONCE).forEach(this::tell);
@@ -202,7 +200,8 @@ final class ReplicaSupervisor {
         if (entry.unheard()) {
             // A deposed leader may lack moves that its group has.
             rounds.proveLead(replica, () -> {
-                if (leads(replica.status(), status.term()) && movesLostBy(directory).findAny().isEmpty()) {
+                if (leads(replica.status(), status.term())
+                        && movesLostBy(directory).findAny().isEmpty()) {
                     tell(new Command.NoteHeard(group, directory.history().forces()));
                 }
             });

@@ -92,8 +92,9 @@ public final class ForcedMoves {
         hasLost = alsoForced == 0;
         List<SimulatedServer> victims = holdersOf(0);
         List<List<SimulatedServer>> others = List.of(holdersOf(2), holdersOf(3), holdersOf(4));
-        List<SimulatedDisk> copies =
-                cluster.gateways().stream().map(gateway -> gateway.disk().copy()).toList();
+        List<SimulatedDisk> copies = cluster.gateways().stream()
+                .map(gateway -> gateway.disk().copy())
+                .toList();
         List<SimulatedServer> damaged = alsoForced == 0 ? List.of() : others.get(alsoForced - 2);
         SimulatedDisk oldDisk = damaged.size() > 1 ? damaged.get(0).disk().copy() : new SimulatedDisk(dice.fork());
         pass(1, 4_000);
@@ -204,7 +205,9 @@ public final class ForcedMoves {
         do {
             Violation.require(
                     timeline.nowMicros() < endMicros,
-                    () -> "the move does not end: " + cluster.gateways().get(0).catalog().share(SHARE) + status(reader).problems());
+                    () -> "the move does not end: "
+                            + cluster.gateways().get(0).catalog().share(SHARE)
+                            + status(reader).problems());
             pass(1_000, 1_000);
         } while (!status(reader).movingShares().isEmpty());
         pass(1_000, 1_000);

@@ -153,7 +153,8 @@ class ForgottenMoveTest {
 
     private String admin(String command, Order order) {
         SimulatedClient console = story.cluster.newOperatorsTool();
-        String answer = story.cluster.await(console.hawser().adminAsync(command, Json.write(order)), Micros.ofSeconds(20), command);
+        String answer = story.cluster.await(
+                console.hawser().adminAsync(command, Json.write(order)), Micros.ofSeconds(20), command);
         console.process().kill();
         return answer;
     }

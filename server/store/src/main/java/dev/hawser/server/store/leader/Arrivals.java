@@ -144,7 +144,8 @@ final class Arrivals {
                     since,
                     place.cutAt(),
                     0,
-                    caughtUp, salvages));
+                    caughtUp,
+                    salvages));
         }
 
         private void ask(ToGroup.AskPiece ask) {
@@ -199,7 +200,8 @@ final class Arrivals {
                         ask.since(),
                         ask.cutAt(),
                         piece.number() + 1,
-                        false, ask.salvages()));
+                        false,
+                        ask.salvages()));
                 return;
             }
             int pieces = piece.number() + 1;
