@@ -13,3 +13,5 @@ Reports: S6. Harm: broken promise. State: fixed.
 **Test.** `CopiesForABackupTest`, whose operator's case failed before the fix. The first reproduction, on real servers, now had 84 commits and no refusal during the backup. Its store needed a larger heap to start from a clean status, as more now counts as data.
 
 **Review.** A second person broke the first fix. A copy that an application had opened even once counted for as long as the backup kept it, so a job that went through the shares beside a backup still made the cluster full. Now only the present holders count. `CopiesForABackupTest.aCopyThatAnApplicationHasClosedAgainIsTheBackupsAlone` failed before.
+
+A third person read the count of applications' holds, and found that it stays right through a move, a change of rights and a second open.

@@ -11,3 +11,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A listener may now be given null. One whose query can return null must catch the exception to tell the two apart, as the guide's sample does.
 
 **Test.** `WatchersTest.twoLiveQueriesDoNotShowABoxTwiceWhileOneOfItsSlotsIsInDoubt`, which failed before the fix. The test beside it demanded the silence, and now demands the null.
+
+**Review.** A second person found that a listener which throws on null hid the query's own exception from the log. Both are now logged. `WatchersTest.aListenerThatTakesNoNullDoesNotHideWhatItsQueryThrew` failed before.

@@ -11,3 +11,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** None. The backups were sound, and restore now.
 
 **Test.** `BackupTest.aShareWithTheLongestNameIsRestored`, which failed before the fix.
+
+**Review.** A second person checked by reading that the longer names which the gateway now lets through cannot become the names of shares.

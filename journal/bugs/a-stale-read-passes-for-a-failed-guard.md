@@ -19,3 +19,5 @@ A run that has read something is refused as too large only after a round trip. A
 
 A third person read the reruns after a deletion in both clients, against `Attempts.abandon()`, late verdicts during a resolve, and the gateway's refusals, and found no way to commit twice or to deny a commit.
 They found that a stale read could still have a body refused as `TOO_LARGE` by its own client, though it fits in every serial order. That is mended (`StaleJudgementTest.aBodyThatAStaleReadHasMadeTooLargeRunsAgain` and its twin in `stale-copies.test.ts`, which both failed before).
+
+Another person read the check of a run that is too large, in both clients, and found no way for its writes to be sent, or for it to be reported as committed.

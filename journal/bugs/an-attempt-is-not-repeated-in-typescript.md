@@ -11,3 +11,5 @@ Reports: none. Harm: hang. State: fixed.
 **Cost.** One more copy of an attempt for every 2 s that it is unanswered.
 
 **Test.** `slow-link.test.ts`, "an attempt that is long unanswered is sent again", which failed before the fix. The first reproduction, on real servers, no longer shows.
+
+**Review.** A second person ran 22,070 calls of this client against real servers, while one, two or all three stores were frozen 14 times, for up to 5 s. Each call that committed was applied exactly once, none of the 297 refused ones wrote anything, and the 64 unknown ones resolved to what the data showed. No call with a deadline of 12 s ended as unknown.

@@ -14,3 +14,5 @@ After that `newTransactionId` throws as unavailable until the time is heard agai
 
 **Test.** `MintingAfterAPauseTest.aClockThatWasSetAheadSpoilsNoId`, `afterAFewMinutesWithoutNewsAnIdIsBornAtTheLastTimeHeard` and `oneThatCannotWaitIsNotGivenOut`, and their twins in `stale-copies.test.ts`, which failed before the fix.
 They replace the tests that demanded an estimate, and a refusal of a wrong one. The first reproduction, on real servers, no longer shows, once its workload expects the exception.
+
+**Review.** A second person read the change in both clients, against the retentions and all callers of `newTransactionId`, and found no fault.

@@ -13,3 +13,5 @@ Reports: B3. Harm: wrong answer. State: fixed.
 **Test.** `OutcomesInAnOutageTest`, for a group and for the directory, with a retention of 20 s. Both failed before the fix. The first reproduction now passes.
 
 **Review.** A second person tried outages of two stores, of all disks and of two groups by turns, and a pause of all servers, and the fix held. It broke when the only gateway was down or cut off, as no id can be resolved then either. That time no longer counts. `OutcomesInAnOutageTest.anIdResolvesOnceAGatewayIsBack` failed before.
+
+A third person checked by reading that a server counts its own gateway, so that a cluster of one server still forgets its outcomes.

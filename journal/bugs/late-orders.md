@@ -38,3 +38,5 @@ A third person attacked `Keep` and the note. They found no late deletion that st
 `Keep` cannot keep a deletion out, but an older road could: anybody with the write right could order the deletion of an existing share as absent, again and again, and each order made the admin's ticket lapse. Such an order now has a subject of its own, to which only creations give way (`CrowdedOrdersTest.ordersThatSayAShareIsAbsentDoNotKeepItsDeletionOut`, which failed before).
 With `Keep` made to do nothing, four stories of `LateOrdersTest` fail, but 200 s of harsh seeds did not, so only the stories guard it.
 They also found that no sample could start while the directory had no leader, which [has been mended since](create-needs-the-directory.md).
+
+A fourth person read the subject for absent shares, and found no order that wrongly lapses or survives by it.

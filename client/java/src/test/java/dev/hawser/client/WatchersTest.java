@@ -1,6 +1,7 @@
 package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hawser.ChangeSet;
 import dev.hawser.Changes;
@@ -8,6 +9,7 @@ import dev.hawser.Commit;
 import dev.hawser.InDoubtException;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
+import dev.hawser.client.collections.LiveQuery;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
@@ -228,6 +230,20 @@ class WatchersTest extends ClientStory {
 
         assertThat(screen.get("berth")).isEqualTo("full");
         assertThat(screen.values()).containsOnlyOnce("full");
+    }
+
+    @Test
+    void aListenerThatTakesNoNullDoesNotHideWhatItsQueryThrew() {
+        Deque<String> shown = new ArrayDeque<>();
+        var query = new LiveQuery<String>(snapshot -> read(snapshot, "yard", "slot"), shown::add);
+        List<Throwable> failures = new ArrayList<>();
+        client.watch(
+                loop, (snapshot, changes) -> failures.add(catchThrowable(() -> query.onChanges(snapshot, changes))));
+        loop.settle();
+
+        gateway.send(entry(YARD, 101, foreign(1), doubt(foreign(1), "slot")), end(101));
+
+        assertThat(failures).last().isInstanceOf(InDoubtException.class);
     }
 
     private static String readOrDoubt(Snapshot snapshot, String key) {

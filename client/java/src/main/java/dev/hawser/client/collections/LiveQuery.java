@@ -50,19 +50,29 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
     /** A run that throws withdraws the last result. That would be shown beside newer ones, and something that has moved could be in both. */
     private void run(Recording recording) {
-        boolean hadResult = listenerHasResult;
-        listenerHasResult = false;
         T result;
         try {
             result = query.apply(recording);
-            listenerHasResult = true;
-        } finally {
+        } catch (Throwable failure) {
             recording.stop();
-            if (hadResult && !listenerHasResult) {
+            withdrawResult(failure);
+            throw failure;
+        }
+        recording.stop();
+        listenerHasResult = true;
+        listener.accept(result);
+    }
+
+    /** A listener that takes no null must not hide why it was given one. */
+    private void withdrawResult(Throwable cause) {
+        if (listenerHasResult) {
+            listenerHasResult = false;
+            try {
                 listener.accept(null);
+            } catch (RuntimeException refusal) {
+                cause.addSuppressed(refusal);
             }
         }
-        listener.accept(result);
     }
 
     /** A snapshot that notes what is read from it during the block. If it is kept for longer, it is an ordinary one. */
