@@ -91,7 +91,6 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | As strict. The old setup raced the leader's stepping down, and a refusal was then right. The loss begins before the part is delivered, and no demand or limit has changed. In a run, the gateway was the same server as under the old rule. |
 | `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | It passed 1,001 runs, and fails without its fix. A second person agrees that the old order raced. The new one alone would also accept bookmarks from the old session, so it now demands a new dial too. |
 | `BoundedMemoryTest`, steady overwrites | It pauses 50 ms between bursts. Without that, history overshot to 99% of its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). All its checks stay, and it now also demands that history stops below two thirds of the heap. |
-| `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | Not yet read by a second person. It passed 1,001 runs, and fails without its fix. |
 | `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. Nobody else has read this second change. |
 | The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
 | Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. Both wait 90 s for one status without an overload, and one is shown for 5 s after a refusal. So a busy machine fails them only if it refuses calls at least every 5 s for 90 s without faults, which in CI is at 90 calls a second or with no load. |
@@ -102,4 +101,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |
 | `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. |
 | The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. |
-| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. |
+| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. |
