@@ -19,4 +19,5 @@ It also fails for a group's shares if the version that the group has logged was 
 **Test.** `LateOrdersTest.withoutTheDirectoryAShareThatExistsCanBeCreated`, which failed before the fix. The stories after it hold each condition, and fail if that is taken out: the note in the copy, the version, the move, the force, and the order of note and ticket. The first reproduction, on real servers, no longer shows.
 
 **Review.** A second person read the argument against moves, called-off moves, deposed leaders and forced groups, and found no hole there. It broke after a force of the directory, which uses versions again: a gateway that still had the lost history had a higher version than a new ticket, so a group vouched for a share whose deletion had begun.
-Groups now compare the number of forces first. `ForkedDirectoryTest.aGroupDoesNotVouchForALostHistoryOnceADeletionHasBegunInTheForcedOne` failed before. It asks that gateway directly, as the story's own process had left it by then.
+Groups now compare the number of forces first. A force may also lose a move, so that the ticket is noted in another group. So the question carries the directory's bookmark, and a leader of another history ignores it.
+`ForkedDirectoryTest.aGroupDoesNotVouchForAHistoryThatAForceHasLost` failed before each of these changes, though the second alone now passes it. It asks that gateway directly, as the story's own process had left it by then.

@@ -109,7 +109,7 @@ class ForkedDirectoryTest {
 
     /** The lost history has got further than the forced one, so the copy's version is higher than that of the deletion's ticket. */
     @Test
-    void aGroupDoesNotVouchForALostHistoryOnceADeletionHasBegunInTheForcedOne() {
+    void aGroupDoesNotVouchForAHistoryThatAForceHasLost() {
         cluster = start(Shape.plain(1, 2, 2));
         SimulatedServer gateway = cluster.gateways().get(0);
         SimulatedServer other = addServer(false);
@@ -138,6 +138,9 @@ class ForkedDirectoryTest {
         passSeconds(7);
         holder.start();
         passSeconds(3);
+        // The force may have lost a move, so that a ticket would be noted in another group.
+        assertThat(keeps(gateway, "yard")).isFalse();
+
         Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.Delete);
         var deletion = cluster.connect(cluster.newClient(0, List.of(other)), List.of())
                 .hawser()
@@ -149,15 +152,7 @@ class ForkedDirectoryTest {
         assertThat(Objects.requireNonNull(gateway.catalog().share("yard")).deleting())
                 .isFalse();
 
-        var keeping = new CompletableFuture<Boolean>();
-        gateway.catalog()
-                .keep(
-                        List.of("yard"),
-                        gateway.process().newLoop("creator", 10),
-                        Answer.of(keeping::complete, problem -> keeping.complete(false)));
-        passSeconds(15);
-
-        assertThat(keeping).isCompletedWithValue(false);
+        assertThat(keeps(gateway, "yard")).isFalse();
     }
 
     @Test
@@ -469,6 +464,17 @@ class ForkedDirectoryTest {
             }
         }
         return messages;
+    }
+
+    /** Tells whether the gateway promises that no earlier deletion can strike the share. */
+    private boolean keeps(SimulatedServer gateway, String share) {
+        var keeping = new CompletableFuture<Boolean>();
+        gateway.catalog()
+                .keep(
+                        List.of(share),
+                        gateway.process().newLoop("creator", 10),
+                        Answer.of(keeping::complete, problem -> keeping.complete(false)));
+        return await(keeping);
     }
 
     private void assertHasStopped(SimulatedServer server) {

@@ -38,6 +38,7 @@ import java.util.function.LongFunction;
  * and can then <em>vouch</em> for a server's copy of the directory: no ticket is of a later version, and the share has not left the group
  * since. If such a copy has no note, then each ticket's note has been taken away, by an order that made the ticket lapse.
  * Groups compare {@linkplain History#risingVersion rising versions}, since a history that a force has lost may have got further.
+ * Such a history may also have the share in another group, so a leader that knows better does not vouch for it at all.
  */
 public final class Deletions {
     private final Loop loop;
@@ -196,11 +197,14 @@ public final class Deletions {
             }
             byGroup.computeIfAbsent(share.group(), group -> new ArrayList<>()).add(share);
         }
+        History history = known.history();
         Set<Integer> awaited = new HashSet<>(byGroup.keySet());
         byGroup.forEach((group, shares) -> {
             List<Integer> ids = shares.stream().map(ShareEntry::id).toList();
             List<Integer> moves = shares.stream().map(ShareEntry::moves).toList();
-            ask(group, request -> new ToGroup.Vouch(request, known.history().risingVersion(), ids, moves), () -> {
+            LongFunction<ToGroup> question = request -> new ToGroup.Given(
+                    List.of(history.bookmark()), new ToGroup.Vouch(request, history.risingVersion(), ids, moves));
+            ask(group, question, () -> {
                 awaited.remove(group);
                 if (awaited.isEmpty()) {
                     answer.accept(known);
