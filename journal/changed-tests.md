@@ -74,14 +74,14 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `WatchersTest`, a live query that does not catch a doubt | It demanded that the listener hear nothing, which was the bug. It now demands that the result be withdrawn. |
 | The simulation's `Model` | An abort for a guard must rest on fresh reads. |
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
-| `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. |
+| `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. A second person read the story, which is stricter than a seed. |
 | The harsh seeds | A quarter of them end with one more act, `ForcedMoves`. What they play before it is unchanged. |
 | The act `ForcedMoves` | Three in ten runs force the directory instead, and half of those a group as well. Its orders come from an operator's tool, which a gateway takes while no group has a leader. The judge is the same. |
 | `GatewaysInAnOutageTest` and `ReachableServerTest` | Processes must find the stores in 8 s and not 120, and in 10 s and not 20. |
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
 | `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. A second reader agrees that the old one demanded one kind of fix. The new one trusts the leader's own count, so the reproduction was also run on a real server. |
-| `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. |
+| `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. A second person read it: the old form let no backup pass that holds orders back, and the new one has the same demand. |
 
 ## Tests that failed now and then
 
@@ -95,7 +95,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
 | Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. Both wait 90 s for one status without an overload, and one is shown for 5 s after a refusal. So a busy machine fails them only if it refuses calls at least every 5 s for 90 s without faults, which in CI is at 90 calls a second or with no load. |
 | The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |
-| `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. |
+| `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
 | The gateway's `Scene` | Its stores ignore a lane's warning. No assertion changed. |
 | The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |

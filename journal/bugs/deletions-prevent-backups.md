@@ -14,4 +14,4 @@ If it has been overtaken twice and has found no cut for a second, it asks the di
 
 **Test.** `BackupTest.aBackupIsTakenWhileAProgramDeletesAShareWheneverItLists`, which failed before the fix. The first reproduction passes, also with the hold. `whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` now expects the cut from before the move, with the deleted share in it. It demands as before that the box is there exactly once.
 
-**Review.** A second person found that a program which creates and deletes a share between any two of the backup's lists still prevented it. `BackupTest.aBackupIsTakenWhileAShareComesAndGoesBetweenAnyTwoLists` failed until the hold was added. Its program now runs beside the backup, as one that ran inside the backup's calls would wait out every hold. By reading, a list of several pages could also count a deletion that it did not show, and so hide another. With so many shares, any deletion now has the cut begin again. That has no test.
+**Review.** A second person found that a program which creates and deletes a share between any two of the backup's lists still prevented it. `BackupTest.aBackupIsTakenWhileAShareComesAndGoesBetweenAnyTwoLists` failed until the hold was added. Its program now runs beside the backup, as one that ran inside the backup's calls would wait out every hold. By reading, a list of several pages could also count a deletion that it did not show, and so hide another. With so many shares, any deletion now has the cut begin again. That has no test. A third person had three boxes hop through short-lived shares on a real server, and took and restored 13 backups meanwhile. Each had all three boxes, and none twice. `boxesThatHopThroughShortLivedSharesAreEachRestoredOnce` keeps one such run.

@@ -3,9 +3,13 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -43,8 +47,10 @@ class ForgottenMoveTest {
         forceTheDirectory();
         mend.run();
         order(4);
-        start(4);
-        start(2);
+        // The new target gets to ask for the copy before the source has corrected the directory.
+        Runnable hear = story.cluster.meshes().tap((from, to, parcel) -> !recallsMoves(to, parcel));
+        start(2, 4);
+        hear.run();
         start(3);
 
         moveTo(4);
@@ -99,6 +105,26 @@ class ForgottenMoveTest {
         assertThat(add(1)).isEqualTo(111);
         moveTo(2);
         assertThat(add(1)).isEqualTo(112);
+    }
+
+    private static boolean recallsMoves(Mailbox to, byte[] parcel) {
+        if (to.kind() != Mailbox.Kind.GROUP || to.number() != 0) {
+            return false;
+        }
+        var in = new ByteReader(parcel);
+        // The sender's time, which in a parcel that was passed on follows its id.
+        if (in.readLong() < 0) {
+            in.skip(Long.BYTES);
+        }
+        while (in.hasMore()) {
+            in.skip(Long.BYTES);
+            Bookmark.read(in);
+            in.readVarint();
+            if (Command.read(in) instanceof Command.RecallMoves) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The directory's server has lost its disk, and only an old copy on the gateway is left to go on from. */
