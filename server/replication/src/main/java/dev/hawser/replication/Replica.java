@@ -43,9 +43,17 @@ public interface Replica {
      *
      * @param surveyed the furthest {@link #reach} of the running replicas, as they reported it before the order was given. A run of this
      *     server that is admitted beyond that replaces this one, and no run counts here that one of those logs has replaced.
-     * @param floor how far the directory knew the log to be committed. The order lowers that only as far as the best surveyed log needs.
+     * @param floor how far the directory or a surveyed replica knew the log to be committed. The order lowers that only as far as the best surveyed log needs.
      */
     void forceRejoin(Reach surveyed, Position floor);
+
+    /**
+     * Returns what this replica adds to the floor of an order: all that it holds and knows to be committed, as the directory's floor lacks a
+     * move that has not settled. A learner adds nothing, because it never stands for election.
+     */
+    default Position floorForForce(int self) {
+        return status().learners().contains(self) ? Position.START : committed().min(reach().last());
+    }
 
     /**
      * Says that the leader of this term lacks commits which the group had confirmed. All replicas then count as incomplete, and keep their

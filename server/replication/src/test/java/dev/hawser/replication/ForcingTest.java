@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
 class ForcingTest {
@@ -286,6 +287,101 @@ class ForcingTest {
 
         cluster.moveTo(0, cluster.founders(0));
         cluster.commit(1);
+    }
+
+    /** The directory has not heard yet that the move is complete, so its floor lets the old log pass. */
+    @Test
+    void norDoFormerVotersOfAMoveThatHasNotSettled() {
+        for (int seed = 0; seed < 5; seed++) {
+            var cluster = new Cluster(seed, 5, 3, 1, ReplicationSettings.tiny()).start();
+            cluster.setFloor(cluster.awaitLeader().replica().committed());
+            MemoryDisk old = cluster.node(1).disk().copyOfFiles();
+            cluster.moveTo(0, List.of(3, 4, 5));
+            cluster.commit(20);
+            cluster.runMillis(200);
+            cluster.nodes().forEach(Node::crash);
+            cluster.node(1).restartWith(old);
+            cluster.node(2).restartWith(new MemoryDisk());
+            cluster.nodes()
+                    .subList(2, 5)
+                    .forEach(node -> node.restartWith(node.disk().copyOfFiles()));
+            cluster.runMillis(1_000);
+
+            cluster.forceAll();
+            cluster.runMillis(8_000);
+
+            assertThat(cluster.node(1).status().role()).isNotEqualTo(ReplicaStatus.Role.LEADER);
+            cluster.commit(1);
+        }
+    }
+
+    @Test
+    void norDoesSuchAVoterIfItRestartsAfterTheOrder() {
+        var cluster = new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start();
+        cluster.setFloor(cluster.awaitLeader().replica().committed());
+        MemoryDisk old = cluster.node(1).disk().copyOfFiles();
+        cluster.moveTo(0, List.of(2));
+        cluster.commit(20);
+        cluster.runMillis(200);
+        cluster.node(1).restartWith(old);
+        cluster.node(2).restartWith(cluster.node(2).disk().copyOfFiles());
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+        cluster.runMillis(6_000);
+        cluster.node(1).restart();
+        cluster.runMillis(2_000);
+
+        assertThat(cluster.node(1).status().leader()).isZero();
+        cluster.commit(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md", withExceptions = AssertionError.class)
+    void aGroupStartsThoughItsOnlyLogIsANewcomers() {
+        var cluster = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny()).start();
+        cluster.commit(20);
+        cluster.awaitLeader().replica().moveTowards(List.of(2, 3, 4));
+        cluster.awaitCaughtUp(4);
+        cluster.runMillis(200);
+        cluster.nodes().forEach(Node::crash);
+        cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.node(4).start();
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+
+        cluster.commit(1);
+    }
+
+    /** Only server 3 gets the order, and then the sound replicas find each other again. */
+    @Test
+    void anOldLogThatLosesTheElectionHasCommittedNothingOfItsOwn() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        cluster.node(1).replica().handOver(3);
+        cluster.await("server 3 to lead", () -> cluster.node(3).ledger().isLeading());
+        cluster.runMillis(100);
+        cluster.network().isolate(3);
+        cluster.node(3).propose(0, 20);
+        cluster.runMillis(20);
+        cluster.node(3).replica().moveTowards(List.of(3, 4, 5));
+        cluster.runMillis(1_000);
+        MemoryDisk old = cluster.node(3).disk().copy();
+        cluster.commit(5);
+        cluster.network().heal();
+        move(cluster, List.of(3, 4, 5));
+        cluster.node(1).crash();
+        cluster.node(2).crash();
+        cluster.network().isolate(3);
+        cluster.node(3).restartWith(old);
+        cluster.runMillis(1_000);
+
+        cluster.node(3).replica().forceRejoin(cluster.node(3).replica().reach(), Position.START);
+        cluster.runMillis(6_000);
+        cluster.network().heal();
+
+        cluster.commit(5);
+        List.of(3, 4, 5).forEach(cluster::awaitCaughtUp);
     }
 
     private static void move(Cluster cluster, List<Integer> voters) {

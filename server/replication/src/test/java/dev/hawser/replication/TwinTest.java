@@ -215,6 +215,29 @@ class TwinTest {
         assertThat(cluster.node(2).status().leader()).isZero();
     }
 
+    /** Server 2 has the order, but all agree on a leader first. It gets no entries, and so never learns of the stand-in. */
+    @Test
+    void anOrderDoesNotStrikeAfterItsReplicaHasHelpedToElectALeader() {
+        cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
+        cluster.network().drop(packet -> packet.touches(1) && packet.touches(2));
+        replace(3);
+        cluster.node(1).restart();
+        cluster.node(2).restart();
+        cluster.runMillis(1_000);
+        cluster.forceAll();
+        cluster.runMillis(50);
+        cluster.network().heal();
+        cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
+        cluster.await("server 2 to vote", () -> cluster.node(1).status().leader() == 1);
+        cluster.network().heal();
+
+        split(2, 1);
+        cluster.commit(5);
+        cluster.runMillis(12_000);
+
+        assertThat(cluster.node(2).status().leader()).isZero();
+    }
+
     @Test
     void aRunFromAHistoryThatWasGivenUpElectsNobody() {
         cluster.commit(20);

@@ -12,7 +12,8 @@ import dev.hawser.replication.log.Reach;
  * @param id changes when the replica restarts, hears a leader, or is forced
  * @param reportedAtMicros by that replica's own clock
  * @param furthest in a report, how far the replica's log reaches. In an order, the furthest that any surveyed log reached
- * @param floor in an order, the group's floor in the gateway's directory. A replica may be unable to read that
+ * @param floor in a report, how far the replica knows its log to be committed. In an order, the highest of those and the group's floor in
+ *     the gateway's directory, which a replica may be unable to read
  */
 public record Outage(int server, int group, long id, long reportedAtMicros, Reach furthest, Position floor) {
 

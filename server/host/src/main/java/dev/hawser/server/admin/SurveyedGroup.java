@@ -1,6 +1,7 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
@@ -73,8 +74,9 @@ final class SurveyedGroup {
                 .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
                 .toList();
         Reach furthest = reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
+        Position floor = reported.stream().map(Outage::floor).reduce(entry.floor(), Position::max);
         return reported.stream()
-                .map(outage -> outage.reaching(furthest, entry.floor()))
+                .map(outage -> outage.reaching(furthest, floor))
                 .toList();
     }
 

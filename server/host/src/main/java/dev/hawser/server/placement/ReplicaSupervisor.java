@@ -81,7 +81,8 @@ final class ReplicaSupervisor {
     }
 
     ReplicaReport report(long overdueIndex) {
-        var outage = new Outage(control.self(), group, outageId, loop.nowMicros(), replica.reach(), Position.START);
+        int self = control.self();
+        var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce(self));
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 

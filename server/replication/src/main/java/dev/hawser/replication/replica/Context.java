@@ -39,6 +39,7 @@ final class Context {
     private @Nullable Fork fork;
     private boolean acceptsLoss;
     private Position leastAccepted = Position.START;
+    private int rejoiningVotes;
     private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
@@ -195,7 +196,9 @@ final class Context {
     void acceptLoss(Position least) {
         acceptsLoss = true;
         leastAccepted = least;
-        log.lowerFloor(Position.START);
+        // The floor on the disk keeps that limit through a restart, after which the replica would no longer count as incomplete.
+        log.lowerFloor(least);
+        log.raiseFloor(least);
         if (log.isIncomplete()) {
             log.markComplete(() -> {});
         }
@@ -208,6 +211,18 @@ final class Context {
     /** Tells whether a log that ends there would lose more than the operator's order must. */
     boolean losesTooMuch(Position last) {
         return acceptsLoss && last.isBefore(leastAccepted);
+    }
+
+    /** Notes a vote or an abstention in an election, which is more than a poll. */
+    void noteVote() {
+        if (isRejoining()) {
+            rejoiningVotes++;
+        }
+    }
+
+    /** Returns in how many elections this replica has taken part while it was rejoining. */
+    int rejoiningVotes() {
+        return rejoiningVotes;
     }
 
     void noteFoundedAnew() {

@@ -170,10 +170,14 @@ final class Election {
         if (!vote.granted() && (isPoll ? term > raft.term() : term == raft.term()) && abstains(request.last())) {
             // The library has taken an election's term, which must be durable as for a vote.
             context.sendWhenSynced(candidate, new Message.Abstention(request.round()));
+            if (!isPoll) {
+                context.noteVote();
+            }
         } else if (isPoll || !vote.granted()) {
             context.send(candidate, vote);
         } else {
             context.sendWhenSynced(candidate, vote);
+            context.noteVote();
             ballots = null;
             afterSyncingVote(this::waitForLeader);
         }

@@ -39,6 +39,7 @@ final class Force {
 
     private boolean ordered;
     private boolean lacksData;
+    private int votesBeforeOrder;
     private long quietSinceMicros;
     private Reach surveyed = Reach.NONE;
     private Position surveyedFloor = Position.START;
@@ -69,6 +70,7 @@ final class Force {
     void order(Reach surveyed, Position surveyedFloor) {
         this.surveyed = surveyed;
         this.surveyedFloor = surveyedFloor;
+        votesBeforeOrder = context.rejoiningVotes();
         if (!ordered) {
             ordered = true;
             lacksData = false;
@@ -117,6 +119,9 @@ final class Force {
      *     founders, and of which no running replica has any log.
      */
     List<Integer> tick(Participant participant) {
+        // An election since the order may have replaced runs that the survey still counted, and its leader does not wait for a rejoining
+        // voter to learn that. So that voter must not be forced by this order any more.
+        ordered &= context.rejoiningVotes() == votesBeforeOrder;
         if (!ordered) {
             return List.of();
         }

@@ -172,11 +172,14 @@ public final class Cluster {
 
     /** Surveys the running replicas, as an operator's order does, and then gives the order to these. */
     public void force(int group, List<Node> ordered) {
-        Reach furthest = nodes.stream()
+        List<Node> running = nodes.stream()
                 .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
-                .map(node -> node.replica(group).reach())
-                .reduce(Reach.NONE, Reach::max);
-        ordered.forEach(node -> node.replica(group).forceRejoin(furthest, floor(group)));
+                .toList();
+        Reach furthest = running.stream().map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
+        Position floor = running.stream()
+                .map(node -> node.replica(group).floorForForce(node.id()))
+                .reduce(floor(group), Position::max);
+        ordered.forEach(node -> node.replica(group).forceRejoin(furthest, floor));
     }
 
     public void force(int... servers) {

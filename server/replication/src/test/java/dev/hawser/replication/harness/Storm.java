@@ -33,7 +33,6 @@ public final class Storm {
     private final int replicas;
     private final Map<Integer, MemoryDisk> backups = new TreeMap<>();
     private final Set<Integer> forgetful = new TreeSet<>();
-    private final Set<Integer> leavers = new TreeSet<>();
     private final Map<Integer, List<Integer>> wantedVoters = new TreeMap<>();
     private final boolean moves;
 
@@ -173,13 +172,10 @@ public final class Storm {
 
     private void force() {
         int group = random.nextInt(cluster.groups());
-        // A replica that has left the group is empty. To force it while the only log is down is to give that log up.
-        boolean allAreUp = cluster.nodes().stream().allMatch(Node::isUp);
         cluster.force(
                 group,
                 cluster.nodes().stream()
                         .filter(node -> node.isUp() && !forgetful.contains(node.id()) && random.nextInt(4) > 0)
-                        .filter(node -> allAreUp || !leavers.contains(node.id()))
                         .toList());
     }
 
@@ -246,10 +242,7 @@ public final class Storm {
                         && new TreeSet<>(status.voters()).equals(new TreeSet<>(wanted)))
                 .ifPresent(status -> cluster.nodes().stream()
                         .filter(node -> node.isUp() && !wanted.contains(node.id()))
-                        .forEach(node -> {
-                            leavers.add(node.id());
-                            node.discardAndStartAfresh(group);
-                        }));
+                        .forEach(node -> node.discardAndStartAfresh(group)));
         move(group);
     }
 

@@ -2,11 +2,14 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Command;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
@@ -99,8 +102,64 @@ class ForcingTest {
         }
     }
 
-    /** A gateway takes no process while it hears no group, so the order goes straight to it. */
+    /** The directory has not heard that the move is complete, so its floor lets the former voter's old log pass. */
+    @Test
+    void aFormerVoterDoesNotLeadBesideTheReplicaToWhichItsGroupHasMoved() {
+        var moving = new Scenario(1, 3, 1);
+        var mover = new Operator(moving);
+        SimulatedServer former = moving.leaderOf("share0");
+        SimulatedDisk old = former.disk().copyOfFiles();
+        mover.order("drain", Order.forServer(former.id()));
+        Runnable hear = moving.cluster.meshes().tap((from, to, parcel) -> !settlesGroupOne(to, parcel));
+        moving.passMillis(3_000);
+        List<ListId> lists = moving.newLists(moving.shares);
+        moving.append(mover.client(), lists);
+        SimulatedServer present = moving.leaderOf("share0");
+        assertThat(present).isNotEqualTo(former);
+        former.swapDisk(old);
+        present.swapDisk(present.disk().copyOfFiles());
+        hear.run();
+        former.start();
+        present.start();
+        moving.passMillis(3_000);
+
+        moving.await(force(moving));
+
+        for (int look = 0; look < 100; look++) {
+            moving.passMillis(80);
+            assertThat(mover.replica(former, 1).filter(status -> status.leader() == former.id()))
+                    .isEmpty();
+        }
+        moving.append(mover.client(), lists);
+        moving.recoverAndJudge(mover.client());
+    }
+
+    private static boolean settlesGroupOne(Mailbox to, byte[] parcel) {
+        if (to.kind() != Mailbox.Kind.GROUP || to.number() != 0) {
+            return false;
+        }
+        var in = new ByteReader(parcel);
+        if (in.readLong() < 0) {
+            in.readLong();
+        }
+        while (in.hasMore()) {
+            // A request's number, and what its sender's copy holds.
+            in.readLong();
+            Bookmark.read(in);
+            in.readVarint();
+            if (Command.read(in) instanceof Command.Settle settle && settle.group() == 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private CompletableFuture<String> force() {
+        return force(story);
+    }
+
+    /** A gateway takes no process while it hears no group, so the order goes straight to it. */
+    private static CompletableFuture<String> force(Scenario story) {
         var result = new CompletableFuture<String>();
         story.gateway()
                 .catalog()
