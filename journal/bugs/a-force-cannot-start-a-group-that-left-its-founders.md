@@ -22,3 +22,7 @@ A first attempt did not look at the floor. `StormTest` then lost commits in two 
 Cut off for a while, it came back and deposed a group that had confirmed commits since the force. It also passed over a sound replica after half a second. Now the voters are only assumed, and the log keeps its true end.
 `ForcingTest.suchALogThatWasCutOffDoesNotReplaceWhatItsGroupHasConfirmedSince` and `suchALogDoesNotPassOverASoundReplicaThatIsSilentForASecond` failed before that. `suchALogStartsItsGroupThoughTheFirstLeaderFailsAtAnyMoment` guards the new form,
 and 1,000 random runs from old logs, with restarts, cuts and more forces, lost nothing. It was not tried on real servers.
+
+**Review.** A fourth person broke the assumption once. A log that ended in a deposed leader's change of members was applied up to there at once, though its replica then lost the election and the group had other commands at those places.
+Now nothing counts as committed for that until the replica has won (`ForcingTest.anOldLogThatLosesTheElectionHasCommittedNothingOfItsOwn`, which failed before). If it wins, and is then outvoted before its first entry is committed,
+it stops by reading, as any replica does that a force has left behind. Reading found no way to two leaders in one term, as the wanted voters are odd in number. The first reproduction was run again on real servers, and the group started.

@@ -13,4 +13,7 @@ A replica that had dropped no data waited for only one election timeout, though 
 **Cost.** One more position in an order. If the only replica with a log fails between the survey and the election, the group needs a second force. If that log is a newcomer's, which has no vote, its server must be stopped first.
 
 **Test.** `ForcingTest.norDoFoundersToWhichTheGroupIsMovingBack` and `staleReplicasDoNotPassOverASoundOneThatIsSilentForTwoSeconds`, which failed before the fix.
-`StormTest.soItIsUnderAFewKindsOfFault` forces replicas that have left their group, and passed 3,000 seeds. It spares them while a server is down, as that gives up the only log. It was not tried on real servers.
+`StormTest.soItIsUnderAFewKindsOfFault` forces replicas that have left their group, and passed 3,000 seeds. It was not tried on real servers.
+
+**Review.** A second person reached the same loss [through a move that had not settled](a-force-revives-the-voters-of-an-unsettled-move.md), and made the newcomer's case [an open bug](a-force-cannot-start-from-a-newcomer.md).
+The storm no longer spares any replica. By reading, the limit holds only from an order until the replica is admitted.

@@ -38,3 +38,5 @@ That leaves a second force that loses every log of the group before the first on
 **Review.** A fourth person ran the focused storms with forces, which had been left out. Their failures were [a bug of its own](a-force-passes-over-the-best-log.md), and they now run too.
 The cases that are left all need a force on one side of a split, while the stand-in and a majority serve on the other. The forced replicas then hold the same bytes, and get the same messages, as if the other side had burnt, and there a force must start the group.
 So no rule can refuse it. It is what the operator asserts with the order, and the operators' guide now says to make sure of it first. Without a force these cases do not arise.
+
+**Review.** A fifth person ran 17,500 seeds of the focused storm with forces, and found [one more way in](an-order-strikes-after-an-election.md). The first reproduction was run again on real servers, with an empty and with a copied folder for the stand-in, and broke no promise.

@@ -31,3 +31,5 @@ And a witness forgot all groups when its directory was replaced, so a force of g
 A witness now tells a group from a lost one with its number by the era in which the directory added it (`aGroupIsNotHeldToTheCommitsOfALostOneWithItsNumber`). That changed a store's command that begins an era, its checkpoint, the directory's entry for a group, and the file `witness`.
 A witness that loses power before it has saved the news holds the same bytes as if the commit had never been made. Only a write by a witness within every commit would mend that, and its volume could be rolled back too.
 1,200 random runs with restarts, added groups, replaced servers, new disks, forces and a sleeping witness raised no false alarm, nor did 500 harsh seeds. One is left, by reading: a second force that loses every log before the first has raised the floor may go on in lower terms. The witnesses then stop the group, and it needs another force.
+
+**Review.** A fourth person read those two mends, and found no way in which they stop a group whose log still has all that it has committed.

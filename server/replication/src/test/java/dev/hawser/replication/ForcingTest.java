@@ -75,6 +75,27 @@ class ForcingTest {
     }
 
     @Test
+    void aSurveyedReplicaWithMoreCommitsIsPassedOverOnlyByAForceThatFindsItStopped() {
+        var cluster = Cluster.of(3);
+        int before = cluster.committed();
+        cluster.network().isolate(3);
+        cluster.commit(10);
+        cluster.runMillis(100);
+        cluster.network().heal();
+        cluster.network().isolate(1);
+        cluster.node(2).restartWith(new MemoryDisk());
+        cluster.force(2, 3);
+        cluster.runMillis(10_000);
+        assertThat(cluster.node(3).status().leader()).isZero();
+
+        cluster.node(1).crash();
+        cluster.history(0).giveUpAfter(before);
+        cluster.force(2, 3);
+
+        cluster.commit(1);
+    }
+
+    @Test
     void emptyReplicasDoNotOutvoteASoundOneWhileAFifthIsDead() {
         for (int seed = 0; seed < 10; seed++) {
             var cluster = new Cluster(seed, 5, 5, 1, ReplicationSettings.tiny()).start();

@@ -10,6 +10,7 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -245,7 +246,9 @@ class RejoiningTest {
         cluster.network().heal();
         cluster.network().isolate(1);
         cluster.node(2).restartWith(new MemoryDisk());
-        cluster.force(2, 3);
+        // The survey cannot reach server 1 either.
+        Reach surveyed = cluster.node(3).replica().reach();
+        List.of(2, 3).forEach(server -> cluster.node(server).replica().forceRejoin(surveyed, Position.START));
         assertThatThrownBy(() -> cluster.runMillis(6_000)).hasMessageContaining("commands held by the new leader");
 
         cluster.network().heal();
