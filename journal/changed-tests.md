@@ -47,7 +47,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LostHistoryTest`, the rollbacks | They also lose the other servers' questions about what those have seen committed. | As strict. The stories are about gateways and processes after a loss that no store has noticed, which is the harder case and still occurs. They were also run with the questions let through and a force wherever a group stopped, with 60 seeds, and passed. |
 | `ForkedDirectoryTest.aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon` | It demands that the data group stop, and forces it, before its old assertions. | The old story let a group serve that had lost a commit. The new demand fails without its fix. A second person found it stricter: the data group had lost a confirmed commit, so the stop is due, and all old assertions remain. The force comes five seconds after the gateway and its process have returned, so they still meet the other history unaided. |
 | `Storm` and `Cluster.force` | The order carries the floor, which the survey now works out as the command does. A new storm forces under a few kinds of fault. At first it spared servers that had left a group while any server was down. | That was looser for no traced reason, and is taken out. Without it 2 of 17,500 seeds failed, both with all servers up, and the system was wrong in both: [an order struck after an election](bugs/an-order-strikes-after-an-election.md), and [a former voter led from an old log](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The storm is harder than a cluster in the second, as it never settles a move. The seed for which servers were spared was not recorded. The change to the survey has not been read by a second person. |
-| `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops` | Its survey no longer includes the server that is cut off. | The story needs a force that loses commits, and a force [no longer gives up what a surveyed replica knows to be committed](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The assertions are the same, and the old setup has a story of its own in `ForcingTest`. Not yet read by a second person. |
+| `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops`, and both stories of `OutlivedReplicaTest` | The survey no longer hears the server that is cut off. | The stories need a force that loses commits, and a force [no longer gives up what a surveyed replica knows to be committed](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The assertions are the same, and the old setup has a story of its own in `ForcingTest`. Not yet read by a second person. |
 | `OrdersTest` in `server/cluster` | It gives each era a term. | The same demands. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |

@@ -358,7 +358,9 @@ class ForcingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md",
+            withExceptions = AssertionError.class)
     void aGroupStartsThoughItsOnlyLogIsANewcomers() {
         var cluster = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny()).start();
         cluster.commit(20);

@@ -75,9 +75,7 @@ final class SurveyedGroup {
                 .toList();
         Reach furthest = reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
         Position floor = reported.stream().map(Outage::floor).reduce(entry.floor(), Position::max);
-        return reported.stream()
-                .map(outage -> outage.reaching(furthest, floor))
-                .toList();
+        return reported.stream().map(outage -> outage.reaching(furthest, floor)).toList();
     }
 
     boolean isMajorityRunning() {

@@ -196,7 +196,8 @@ final class Context {
     void acceptLoss(Position least) {
         acceptsLoss = true;
         leastAccepted = least;
-        // The floor on the disk keeps that limit through a restart, after which the replica would no longer count as incomplete.
+        // The floor on the disk keeps that limit through a restart, after which the replica would no longer count as
+        // incomplete.
         log.lowerFloor(least);
         log.raiseFloor(least);
         if (log.isIncomplete()) {

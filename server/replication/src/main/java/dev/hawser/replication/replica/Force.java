@@ -119,7 +119,8 @@ final class Force {
      *     founders, and of which no running replica has any log.
      */
     List<Integer> tick(Participant participant) {
-        // An election since the order may have replaced runs that the survey still counted, and its leader does not wait for a rejoining
+        // An election since the order may have replaced runs that the survey still counted, and its leader does not
+        // wait for a rejoining
         // voter to learn that. So that voter must not be forced by this order any more.
         ordered &= context.rejoiningVotes() == votesBeforeOrder;
         if (!ordered) {

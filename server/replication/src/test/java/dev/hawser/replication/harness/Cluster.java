@@ -175,7 +175,8 @@ public final class Cluster {
         List<Node> running = nodes.stream()
                 .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
                 .toList();
-        Reach furthest = running.stream().map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
+        Reach furthest =
+                running.stream().map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
         Position floor = running.stream()
                 .map(node -> node.replica(group).floorForForce(node.id()))
                 .reduce(floor(group), Position::max);

@@ -56,7 +56,12 @@ class OutlivedReplicaTest {
         emptied.swapDisk(new SimulatedDisk(new Dice(2)));
         emptied.start();
         story.passMillis(8_000);
+        // A force gives up no commit of which its survey has heard.
+        Runnable answer = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.kind() != Mailbox.Kind.SERVER || from != keeper.id());
         admin("force-rejoin", Order.forGroup(1));
+        answer.run();
         story.passMillis(15_000);
         return mend;
     }
