@@ -16,6 +16,7 @@ Every server and client was a process of its own, on six cores of a very busy ma
 | 44, 60 | After a group had been out for some seconds, every TypeScript call that had been in flight waited out its deadline and ended as unknown | `c4409fa6`, `a63d811c`, `a0835a25` | New, and [mended](bugs/an-attempt-is-not-repeated-in-typescript.md). Kept on `8bac6774` |
 | 56 | A commit of 249,000 reads, which is within the limit, was refused by servers of 512 MB | `c4409fa6` | New, and mended in `d05672cb`. Kept on `3b0f0158` |
 | 41, 44 | Twelve more calls of an audit failed: one in a rolling restart, one while a server was dead, and ten between faults. Those that were traced met a pause of 2.5 s, after a restarted server had taken a lead back | `c4409fa6` | Probably [starved cores](bugs/planned-changes-on-busy-cores.md), which is open. The cause is not proven. An audit that ran alone failed no call |
+| 2, perhaps | A read gave an earlier blind write in place of a later one that was confirmed. The earlier call had run into its deadline amid cuts, and the scenario had not resolved it | `e905b46b` | **Not proven either way.** A blind write whose outcome is unknown may commit later, so this is probably no bug. But that call's outcome was not recorded. The scenario now records and resolves it, and seeds 414 and 415 broke no row |
 | 53 | Of 400 writers, 53 had no commit. The run was cut to 25 s, and the starved cores made only 452 commits in it | `a0835a25` | Probably too short a run for that rate. Another seed ran for the usual 60 s on `06e67bfc`, and every writer committed |
 | 63 | A megabyte of requests for turns held up a writer of another share for 5.1 s, and after `a63d811c` for 2.1 s. The limit is 2 s | `c4409fa6`, `a63d811c` | [Mended](bugs/requests-for-turns-freeze-a-leader.md), but it still shows on starved cores. With one other run beside it, the pause was 0.9 s on `3b0f0158` |
 | 42 | Torture found the cluster overloaded a minute after a fault, twice, and once alone | `c4409fa6`, `3b0f0158` | The load itself was too much for six cores, and the check looked too early to see that. [The check was changed](changed-tests.md) |
@@ -55,7 +56,7 @@ These scenarios are new:
 
 ## The recorded runs
 
-In 103 runs the judge replayed 259,410 commits. A run is named by its scenario and its seed. Seeds below 10 are those that first showed a bug, and the others are new. Most loads had 45 to 60 s of faults. These runs broke no row:
+In 115 runs the judge replayed 284,787 commits. A run is named by its scenario and its seed. Seeds below 10 are those that first showed a bug, and the others are new. Most loads had 45 to 60 s of faults. These runs broke no row:
 
 | Commit | Scenarios and seeds |
 |---|---|
@@ -66,7 +67,8 @@ In 103 runs the judge replayed 259,410 commits. A run is named by its scenario a
 | `a0835a25` | `forced-moves` 403, `disks` 402, `hot` 402, `forced-lost-move` 407, `late-witness` 406, `forced-twin` 403, `gone-for-good` 404, `forced-loss` 402, `rolling` 401, `stand-ins` 401, `expiry` 401, `large` 401, `backup` 401, `sleeping-witness` 403, `sole-voter` 401, `stale-guard` 401, `slow-link` 401, `wakeups` 401, `former-voters` 411, `swapped` 401, `expired-resend` 401 |
 | `767c9e28` | `create-without-directory` 403, `given-up-deletes` 411 and 403 |
 | `8bac6774` | `client-clocks` 402, `ts-outage` 403, `names` 402, `lone-leap` 402, `late-delete` 402, `late-move` 401, `ordered` 406, `lost-denial` 401, `old-ids` 401, `late-remove` 401, `balancer` 401 |
-| `06e67bfc` | `crowd` 402, `forced-moves` 404, `forced-lost-move` 409, `given-up-deletes` 412, `mild` 402, `spring` 402, `mixed` 402, `real-time` 402, `power` 402, `late-witness` 408, `disks` 403, `network` 402, `twins` 402 |
+| `06e67bfc` | `crowd` 402, `forced-moves` 404, `forced-lost-move` 409, `given-up-deletes` 412, `mild` 402, `spring` 402, `mixed` 402, `real-time` 402, `power` 402, `late-witness` 408, `disks` 403, `network` 402, `twins` 402, `processes` 402 |
+| `e905b46b` | `forced-moves` 405, `forced-twin` 404, `forced-lost-move` 410 and 411, `forced-loss` 403, `gone-for-good` 406, `create-without-directory` 404, `given-up-deletes` 414 and 415, `mixed` 403 |
 
 These are the others:
 
@@ -83,6 +85,7 @@ These are the others:
 | `a0835a25` | `client-clocks` 401 | Broke row 25 |
 | `a0835a25` | `crowd` 401 | Broke row 53 |
 | `8bac6774` | `split-drift` 404 | Broke row 10 |
+| `e905b46b` | `given-up-deletes` 413 | Reported row 2, probably by a fault of the scenario. See above |
 
 ## The benchmark `peak`
 
@@ -105,6 +108,8 @@ It ran at a scale of 0.03 and 0.3 times the rates, which is 95 processes, 61,500
 | `3b0f0158` | `torture --seed 914`, as above, alone | **Failed** for an overload. No anomaly in 12,657 commits |
 | `8bac6774` | The same seed, with the changed check | No violation in 5,690 commits |
 | `06e67bfc` | `audit --seed 915 --duration 90s --typescript client/typescript --moves --backups --secure --rush` | Kept, in 15,874 commits |
+| `e905b46b` | `audit --seed 916 --duration 75s --typescript client/typescript --moves --backups` | Kept, in 18,253 commits |
+| `e905b46b` | `torture --seed 917 --duration 45s` | No violation in 6,404 commits |
 
 ## Scripted runs
 
@@ -113,7 +118,7 @@ It ran at a scale of 0.03 and 0.3 times the rates, which is 95 processes, 61,500
 | Closing, limits, versions, records through both clients, unknown fields, long transactions, web pages, garbage | `c4409fa6` | All 96 checks passed |
 | A full heap, and a flood of calls | `a0835a25` | All 5 passed |
 | Rights, bad and expired tokens, foreign servers, garbage under TLS | `a0835a25` | All 48 passed |
-| A backup by the real 0.2.0, and each release against the other's folders, clients and backups | `a0835a25` | All 10 passed |
+| A backup by the real 0.2.0, and each release against the other's folders, clients and backups | `a0835a25`, `06e67bfc` | All 10 passed on both |
 | X8, X12, X13 and X19 | `c4409fa6` | X13 shows, and the others do not |
 | X13 | `a63d811c`, `3b0f0158` | It shows on the first, by 0.1 s, and not on the second |
 | L7, origins that run out | `c4409fa6` | It does not show |
@@ -126,7 +131,7 @@ It ran at a scale of 0.03 and 0.3 times the rates, which is 95 processes, 61,500
 | Row | Promise | Result | By what |
 |---|---|---|---|
 | 1 | Durable before it is reported | kept | `power`: syncs hang, and unsynced writes are lost |
-| 2 | Never lost | **broken** | With snapshots of most disks and no witness in reach. Kept under all other faults, and in `forced-moves` and `forced-twin` |
+| 2 | Never lost | **broken** | With snapshots of most disks and no witness in reach. Kept under all other faults and in `forced-moves` and `forced-twin`, apart from one doubtful report of `given-up-deletes` |
 | 3 | All servers stop at once | kept | `disks`, `power`, `processes` |
 | 4 | An old or empty disk catches up | **broken** | As 2. Kept for a minority in `disks`, `five`, `rolling` and `sleeping-witness` |
 | 5 | A group that may have lost commits stays stopped | **broken** | As 2. Kept once a witness is heard (`late-witness`), and in `forced-loss` and `sole-voter` |
