@@ -102,4 +102,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |
 | `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. |
 | The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. |
-| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. |
+| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. The proposer has read it too, and seed 914 passes on it. One overload in those 5 s, as of cold processes, excuses all later ones, and the diary does not say so. |
