@@ -103,3 +103,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. |
 | The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. |
 | Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. The proposer has read it too, and seed 914 passes on it. One overload in those 5 s, as of cold processes, excuses all later ones, and the diary does not say so. |
+| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. |
+| `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | Not yet read by a second person. |

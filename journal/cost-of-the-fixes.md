@@ -20,3 +20,20 @@ In the first three rows the new median lies within the old range, although `move
 
 **`peak` is not settled.** The first run of the old code was still auditing when our limit of 100 s ended it. In that run, and in the two slow ones of the new code, the machine's cores waited 79 to 98 s in all for their host, against 14 to 20 s in the other three.
 So the host may explain those tails, but one quiet run of the new code does not show it. The time to recover from `restart-all` has not been measured.
+
+## With time rounds
+
+The same four commands were run again for 022522e1 and 8bac6774, in turn, three times each. That commit has the [time rounds](bugs/views-against-real-time.md), and a [digest](bugs/a-forged-attempt-under-an-honest-id.md) of each attempt. We did not measure which fix costs what.
+
+| | 022522e1 | 8bac6774 |
+|---|---|---|
+| A lone commit, median ms until confirmed | 2.22; 1.50; 1.60 | 2.13; 2.37; 2.62 |
+| `moves`, commits a second | 50,702; 77,214; 84,147 | 72,034; 57,508; 60,334 |
+| `storm`, commits a second | 608; 687; 692 | 638; 532; 664 |
+| `peak`, median ms until a local move is confirmed | no result; 3.7; 7.5 | 11.3; 8.4; 7.3 |
+| `peak`, p99 of a local move in ms, until it is visible | no result; 30; 40 | 72; 74; 40 |
+| `peak`, p99 of the hot header in ms | no result; 48; 134 | 733; 395; 171 |
+| Seconds for which the cores waited for their host | 210; 8; 52 | 70; 57; 23 |
+
+By the medians, a lone commit takes 0.8 ms longer, `moves` makes a fifth fewer commits, and `storm` 7% fewer. **The hot header's tail was worse in every run of the new code than in either of the old.**
+The host was noisy again, so the sizes are rough, and the first run of the old code was again cut off while it audited. `peak` carried its full rate in every run that ended, and none had a violation or an unfinished call.

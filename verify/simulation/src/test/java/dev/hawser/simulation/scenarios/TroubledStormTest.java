@@ -13,6 +13,7 @@ import dev.hawser.simulation.world.SimulatedProcess;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,8 +79,14 @@ class TroubledStormTest {
     void aTransactionThatRunsOutOfTimeIsToldOnWhatItLost() {
         var hasty = TransactionOptions.labelled("hasty").withDeadline(Duration.ofMillis(30));
 
-        var outcome =
-                story.await(outsider.client.hawser().runAsync(hasty, tx -> outsider.rewrite(tx, "share0", "hot")));
+        // A newcomer may draw a place at the front, and then does not run out of time.
+        Outcome<?> outcome = Stream.generate(() -> new Writer(story, story.shares))
+                .limit(5)
+                .map(newcomer -> story.await(
+                        newcomer.client.hawser().runAsync(hasty, tx -> newcomer.rewrite(tx, "share0", "hot"))))
+                .filter(ending -> !(ending instanceof Outcome.Committed))
+                .findFirst()
+                .orElseThrow();
 
         assertThat(outcome).isInstanceOfSatisfying(Outcome.Aborted.class, aborted -> {
             Conflict conflict = aborted.conflict();
