@@ -8,10 +8,10 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
-| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow` | It measured for 10 s instead of 2 s, at the same rate. | Looser, as a longer run dilutes a burst of chases. It passes with its old limits, and has them again. |
+| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow` | It measured for 10 s instead of 2 s, at the same rate. | Looser, as a longer run dilutes a burst of chases. It passes with its old limits, and has them again. Time rounds have since lowered its floor, as the next table says. |
 | `MoveThatFillsTheHeapTest` | It wrote 60 s after the order, where the first reproduction waited 300 s. | Stricter about recovery, but blind to a heap that fills later. It now writes at both times, and passes. |
 | `long-transactions.test.ts`, a body of over 10 s | The expected failure gave way to a body that says that it is long. | Looser, and the old test was not wrong. It is back beside the new one, as [an expected failure](bugs/turns-and-gateways-in-typescript.md). |
-| `SlowHandoffsTest`, a script that connects anew | One script with about six tries became 15, each of which must be served, about as often as the others, in one group and in two. The deadline went from 0.7 s to 1.2 s. | Six lots can all lose, so the larger sample is right. The longer deadline was looser: at 0.7 s the old test and the new one both failed when they were run. The [system is mended](bugs/new-connection-starves.md), and it runs with both deadlines. At 0.7 s an unknown outcome counts as a try that was not served. The old test was run once more, and passed. |
+| `SlowHandoffsTest`, a script that connects anew | One script with about six tries became 15, each of which must be served, about as often as the others, in one group and in two. The deadline went from 0.7 s to 1.2 s. | Six lots can all lose, so the larger sample is right. The longer deadline was looser: at 0.7 s the old test and the new one both failed when they were run. The [system is mended](bugs/new-connection-starves.md), and it runs with both deadlines. At 0.7 s an unknown outcome counts as a try that was not served. The old test was run once more, and passed. A further reader, by reading the final form: it is stricter as a whole, and looser for a single script. The old demand of a commit in four rounds is now made of the average of 15 scripts, which no longer pause between tries, and each one has 150 s more. A lot can promise no more than that, and promise 53 sets no time. The fair share, the even crowd, the reasons and the second group are new demands, and the unknown outcome is excused only from the new check of reasons. |
 
 ## Looser, because the system now does something else
 
@@ -23,9 +23,11 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `ConnectionTest.theWrongClusterAtEveryAddressEndsTheConnectionForGood` | One wrong address no longer ends the connection. | The old test demanded the bug. Both cases are now tested. |
 | `BackupTest.whatIsMovedOutOfAShareThatIsThenDeletedIsInTheCut` | It expects the cut from before the move. | Either cut is whole, and it still demands exactly one box. |
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
-| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | Not yet checked. |
 | `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
-| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | The old floor was the pace of a protocol with one round trip less, which is the fix's recorded cost. The new pace is as strict: it leaves 11% of slack, where the old left 14%. But over 2 s it failed in 2 of 100 shifted starts (33 to 42 commits). It is now taken over 10 s, at the same rate (186 to 201 commits, against 173). Chases are still limited over the first 2 s, and now also over all 10. With a fixed patience the test fails, with 153 chases against 4. |
+| `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | The old floor was the pace of a protocol with one round trip less, which is the fix's recorded cost. The new pace is as strict: it leaves 11% of slack, where the old left 14%. But over 2 s it failed in 2 of 100 shifted starts (33 to 42 commits). It is now taken over 10 s, at the same rate (186 to 201 commits, against 173). Chases are still limited over the first 2 s, and now also over all 10. With a fixed patience the test fails, with 153 chases against 4. A further reader, by reading: the limit on chases, which is its subject, is stricter. The floor is looser, at 17.3 commits a second for 20, and over 10 s it would miss a short stall. The old floor was not wrong for the old protocol, and the new one gives up only the 60 ms that the fix costs. |
+| `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. A third person, by reading the final form: it is looser in one point, and rightly. On the old heap nothing is demanded of the delete, as deletes that are always taken leave history without a bound. The load, the 500 bursts and all other checks there are the old ones, and the run on 4 MB is stricter. No form of this story has bounded the overshoot on the old heap. |
+| `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. | That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
+| `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. | Sound, by a second person's reading. They still forbid an expired id. They no longer demand that an id can be had after a long pause, which is the fix's recorded cost. |
 
 ## As strict
 
@@ -47,7 +49,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LostHistoryTest`, the rollbacks | They also lose the other servers' questions about what those have seen committed. | As strict. The stories are about gateways and processes after a loss that no store has noticed, which is the harder case and still occurs. They were also run with the questions let through and a force wherever a group stopped, with 60 seeds, and passed. |
 | `ForkedDirectoryTest.aCopyThatIsOlderThanAllErasIsReplacedWholeAndNeverBuiltUpon` | It demands that the data group stop, and forces it, before its old assertions. | The old story let a group serve that had lost a commit. The new demand fails without its fix. A second person found it stricter: the data group had lost a confirmed commit, so the stop is due, and all old assertions remain. The force comes five seconds after the gateway and its process have returned, so they still meet the other history unaided. |
 | `Storm` and `Cluster.force` | The order carries the floor, which the survey now works out as the command does. A new storm forces under a few kinds of fault. At first it spared servers that had left a group while any server was down. | That was looser for no traced reason, and is taken out. Without it 2 of 17,500 seeds failed, both with all servers up, and the system was wrong in both: [an order struck after an election](bugs/an-order-strikes-after-an-election.md), and [a former voter led from an old log](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The storm is harder than a cluster in the second, as it never settles a move. The seed for which servers were spared was not recorded. The change to the survey has not been read by a second person. |
-| `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops`, and both stories of `OutlivedReplicaTest` | The survey no longer hears the server that is cut off. | The stories need a force that loses commits, and a force [no longer gives up what a surveyed replica knows to be committed](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The assertions are the same, and the old setup has a story of its own in `ForcingTest`. Not yet read by a second person. |
+| `RejoiningTest.aReplicaWithCommitsThatAForcedGroupLostStops`, and both stories of `OutlivedReplicaTest` | The survey no longer hears the server that is cut off. | The stories need a force that loses commits, and a force [no longer gives up what a surveyed replica knows to be committed](bugs/a-force-revives-the-voters-of-an-unsettled-move.md). The assertions are the same, and the old setup has a story of its own in `ForcingTest`. As strict, by a second person's reading. The old setups counted on a force giving up commits of which its survey had heard, which was the bug. Only the survey's hearing has changed, and no wait. The stories cannot pass without the loss, as each demands that the replica with the last copy stops. |
 | `OrdersTest` in `server/cluster` | It gives each era a term. | The same demands. |
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | The expected failure rolls back all volumes. | Its old story now passes, under another name. |
 | `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` | It leaves history out of the bytes that it compares. | History is new in that count, and must outlast the shares. |
@@ -61,7 +63,12 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LateOrdersTest.aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` | The repeat names the share's id, as the first call's failure says. | A bare repeat cannot be told from a new call, so the old test asked for a guess. The story and the demand are unchanged, and it also demands the advice and the answer false. It says nothing of bare repeats, which still delete. |
 | `LateOrdersTest`'s tap | It also lets the note pass that comes before a deletion's ticket. | That took the place of a read, which passed too. The deletion itself is still held up. Otherwise no ticket would be drawn, and the stories would be empty. |
 | `ViewsTest`, `SecondOpenTest`, `orders.test.ts`, `deleted-share.test.ts`, `DeletedShareTest` | The scripted gateway answers the `Keep` of a `create`, and a location has an id. | The same demands. The TypeScript test of calling off one's own deletion now demands a `Keep` of every creation. |
-| `NobodyStarvesTest`, a body of 3 s | It was an expected failure that demanded a commit. It now demands `TOO_SLOW` after the second run, a commit once the body says that it is long, and exactly one write. | The old test demanded what [promise 57 forbids](bugs/slow-writers-run-out-of-time.md). The fix's author and a second reader agree on that, and the second wrote the new test. |
+| `NobodyStarvesTest`, a body of 3 s | It was an expected failure that demanded a commit. It now demands `TOO_SLOW` after the second run, a commit once the body says that it is long, and exactly one write. | The old test demanded what [promise 57 forbids](bugs/slow-writers-run-out-of-time.md). The fix's author and a second reader agree on that, and the second wrote the new test. A third, by reading: it no longer demands the commit, and rightly, since the guide promised this refusal before these fixes began. The new test is exact about the reason, the advice, the time and the one write. So the verdict of no bug holds for the body of 3 s. The page's figures for distant writers were not checked. |
+| The act `ForcedMoves` | Three in ten runs force the directory instead, and half of those a group as well. Its orders come from an operator's tool, which a gateway takes while no group has a leader. The judge is the same. | As strict, by a second person's reading. The judge has only a longer message, and the old story has the same faults and waits, though it now gets seven runs in ten. One gap is in the new story: where the directory alone is forced, no commit may be lost, but those begun in the first 1 to 3 s are not checked. |
+| `VersionsTest.aPutOfWhatWasReadKeepsAnUnknownConstantAndAnOverwriteReplacesIt` | It is new, and holds the verdict that a `put` of `UNKNOWN` which keeps the stored constant is [no bug](bugs/an-unknown-constant-copied-alone.md). | Another person agrees, by reading. objects.md promised before these fixes that the constant is kept until the program writes another, and a write-back is the same call. The price is that a program which means `UNKNOWN` itself gets no error in this one case, and must use `overwrite`. No old assertion changed. |
+| The gateway's `Scene` | Its stores ignore a lane's warning. | No assertion changed. |
+| The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. | No assertion changed. |
+| `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. | Sound, by a second person's reading. |
 
 ## Stricter
 
@@ -77,12 +84,15 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation and `Storm` | They have more faults: files that lose their ends, copied folders, failed syncs, twins and forces. Harsh seeds have longer ones. New faults draw new numbers, so **a seed no longer plays the run that it once did**. |
 | `SeedsTest`, a deposed leader without a copy | The seed is gone. `DeposedHolderTest` tells its story, and fails without the same fix. A second person read the story, which is stricter than a seed. |
 | The harsh seeds | A quarter of them end with one more act, `ForcedMoves`. What they play before it is unchanged. |
-| The act `ForcedMoves` | Three in ten runs force the directory instead, and half of those a group as well. Its orders come from an operator's tool, which a gateway takes while no group has a leader. The judge is the same. |
 | `GatewaysInAnOutageTest` and `ReachableServerTest` | Processes must find the stores in 8 s and not 120, and in 10 s and not 20. |
 | `routes.test.ts` | Its connection may learn gateways, as in Node, and its links note their whole address. |
 | `connectByProxy` in the TypeScript tests | It keeps to the given address, or the process would go round the proxy that the test cuts. |
 | `TurnsTest`, many wide tickets | It multiplied the numbers of queued tickets, which only a refusal could meet. It now has the same tickets placed anew, and holds the counted steps to the same limit. A second reader agrees that the old one demanded one kind of fix. The new one trusts the leader's own count, so the reproduction was also run on a real server. |
 | `BackupTest`, a share that comes and goes | Its program ran inside the backup's calls, where it would wait out any hold. It now runs beside them, still once before each list unless it is held, and must itself succeed. The backup has 30 s where it had 2, and fails without the hold all the same. A second person read it: the old form let no backup pass that holds orders back, and the new one has the same demand. |
+| The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
+| Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. Both wait 90 s for one status without an overload, and one is shown for 5 s after a refusal. So a busy machine fails them only if it refuses calls at least every 5 s for 90 s without faults, which in CI is at 90 calls a second or with no load. |
+| The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |
+| The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. A second person read it, and found it sound. |
 
 ## Tests that failed now and then
 
@@ -91,17 +101,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LargeTransactionTest` | Its servers reach each other directly. The proxies ran in the test's own process, which also builds and checks 18 MB, and whose pauses were real cuts. | As strict. It injects no fault, so it used the proxies for nothing. Its workload, its limits and its demand of no election in any group are unchanged. It was run, and passes. |
 | `GroupWithoutMajorityTest` | The group's replication is lost from the moment at which its part of the commit is on the wire, and not from before a cold first call. So the gateway is never that group's leader. | As strict. The old setup raced the leader's stepping down, and a refusal was then right. The loss begins before the part is delivered, and no demand or limit has changed. In a run, the gateway was the same server as under the old rule. |
 | `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | It passed 1,001 runs, and fails without its fix. A second person agrees that the old order raced. The new one alone would also accept bookmarks from the old session, so it now demands a new dial too. |
-| `BoundedMemoryTest`, steady overwrites | It pauses 50 ms between bursts. Without that, history overshot to 99% of its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). All its checks stay, and it now also demands that history stops below two thirds of the heap. |
-| `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. Nobody else has read this second change. |
-| The audit's `Service` and `DoctoredRecordTest` | `Aftermath` is gone, so no refusal as overload is excused over 5 s after an outage. |
-| Torture's `Referee` and `Rig.awaitSettled` | The referee excuses an overload only if the status had one before the round, and the rig excuses none. Both wait 90 s for one status without an overload, and one is shown for 5 s after a refusal. So a busy machine fails them only if it refuses calls at least every 5 s for 90 s without faults, which in CI is at 90 calls a second or with no load. |
-| The simulation's `Model` | A writer must have a later time than any commit that was confirmed before it began, unless a gateway served one of them without a majority of the stores. |
-| `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
-| The gateway's `Scene` | Its stores ignore a lane's warning. No assertion changed. |
-| The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. No assertion changed. |
-| `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. |
-| `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. |
-| The simulation's `Reshuffle` | Its faults for messages about moves and deletions also strike `NoteDeletion` and `Vouch`. |
 | Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. The proposer has read it too, and seed 914 passes on it. One overload in those 5 s, as of cold processes, excuses all later ones, and the diary does not say so. |
-| Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. |
-| `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | Not yet read by a second person. |
+| `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | As strict, by a second person's reading. The old test was wrong to take for granted that a newcomer loses, which nothing promises. Only a commit is passed over, so an unknown outcome or a refusal still fails it, as do five commits. The deadline and the assertions are the same. |
