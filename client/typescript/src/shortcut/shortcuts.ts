@@ -26,6 +26,9 @@ export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';
 /** A browser can seldom reach the addresses that a cluster advertises, and it logs every WebSocket that fails. */
 export function defaultShortcutPolicy(): ShortcutPolicy {
   const { process } = globalThis as { process?: { versions?: { node?: string } } };
+  // So `toAnyGateway` is off by default in a browser. It makes a turn on a hot object four hops long in place of six;
+  // the time that this gains was not measured (journal/typescript-shortcuts.md). Turn it on if pages can reach every
+  // server.
   return process?.versions?.node && typeof document === 'undefined' ? 'toAnyGateway' : 'toGivenGateways';
 }
 

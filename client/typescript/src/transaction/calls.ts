@@ -32,6 +32,9 @@ export interface TransactionOptions {
   readonly id?: TransactionId;
   /** The time of a commit of any process, or of a snapshot. The body waits until the view has reached it, and so is ordered after it in every view. */
   readonly after?: number;
+  // Off by default, as it needs an outline and keeps other writers waiting. It lets a slow body commit among quick
+  // rivals; that gain was not measured as a rate (journal/slow-holders.md). Turn it on for a body that may take over a
+  // second on objects that others write.
   /**
    * Says that the body takes long. The transaction then waits for its turn before the body runs at all, and may keep other writers
    * waiting for as long as it has said. Without this, a body that overruns a turn of a second and loses is refused as `tooSlow`.

@@ -62,6 +62,9 @@ public final class HawserBuilder {
      * tried when all the given ones fail.
      */
     public HawserBuilder onlyGivenAddresses() {
+        // Off by default, so that a process outlives the gateways that it was given. It spares the dials to addresses
+        // that cannot be reached; that gain was not measured. Turn it on behind a proxy. No journal entry is about this
+        // switch; journal/gateway-affinity.md tells how gateways are chosen.
         this.learnsGateways = false;
         return this;
     }
@@ -71,6 +74,9 @@ public final class HawserBuilder {
      * leads the object's share, which shortens the wait for everybody who queues for it.
      */
     public HawserBuilder withoutShortcuts() {
+        // Off by default, as a hot object is slower without shortcuts: in one noisy run its commits took 16.5 ms at the
+        // median, against 11.1 (journal/shortcut.md). It saves a connection and the entries that arrive twice; that
+        // gain was not measured on real servers. Turn it on if a process may have only one connection.
         this.takesShortcuts = false;
         return this;
     }
@@ -81,12 +87,18 @@ public final class HawserBuilder {
      * gateway that is cut off, and with over 4,096 shares open it cannot reconnect.
      */
     public HawserBuilder asOperator() {
+        // Off by default, as it takes the admin right and gives up leaving a gateway that is cut off. It gains answers
+        // during an outage, and any number of shares: a backup of 100,000 empty ones took 8.7 s (journal/backup.md).
+        // Turn it on only in tools that inspect, mend or back up a cluster.
         this.operator = true;
         return this;
     }
 
     /** Uses TLS, and trusts the authorities that the JVM trusts. */
     public HawserBuilder tls() {
+        // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain
+        // was not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
+        // journal/cost-of-tls.md.
         this.tls = true;
         return this;
     }

@@ -31,6 +31,9 @@ public final class ConnectOptions {
             description = "Use TLS, and trust this authority. Also HAWSER_TRUST.")
     private @Nullable Path trust;
 
+    // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain was
+    // not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
+    // journal/cost-of-tls.md.
     @Option(names = "--tls", description = "Use TLS, and trust the authorities that the JVM trusts.")
     private boolean tls;
 

@@ -36,6 +36,9 @@ public final class InitCommand extends PrintingCommand {
     @Option(names = "--zones", paramLabel = "ID=ZONE", split = ",", description = "The other servers' zones.")
     private @Nullable Map<Integer, String> zones;
 
+    // Off by default, as such a cluster serves nothing until it is restored. It keeps programs that connect early from
+    // seeing an empty cluster, or from spoiling the restore; that gain was not measured. Turn it on whenever a backup
+    // is to be restored (journal/bugs/resolving-before-the-restore.md).
     @Option(names = "--for-restore", description = "Serve nothing until a backup has been restored into the cluster.")
     private boolean forRestore;
 

@@ -59,15 +59,24 @@ public final class AuditCommand implements Callable<Integer> {
             description = "Connections that write one object for 20 s at the end. An overload follows.")
     private int stormWriters;
 
+    // Off by default, as it needs Linux and spare cores. Without it, an audit takes no shortcut at all
+    // (journal/audit.md); how many more bugs it finds was not measured. Turn it on after a change to turns or
+    // shortcuts, and for a release.
     @Option(
             names = "--rush",
             description = "Keeps one object hot and many commits in flight throughout, and lets clients take shortcuts."
                     + " A local cluster then needs Linux.")
     private boolean rush;
 
+    // Off by default, as it needs a local cluster. It checks the promises while shares move; how many more bugs it
+    // finds was not measured. Turn it on after a change to moving, and for a release
+    // (journal/checking-the-promises.md).
     @Option(names = "--moves", description = "Keeps moving the local cluster's shares between groups.")
     private boolean moves;
 
+    // Off by default, as it needs a local cluster and time for the restores. It checks that each backup is of one
+    // moment; how many more bugs it finds was not measured. Turn it on after a change to backups, and for a release
+    // (journal/checking-the-promises.md).
     @Option(
             names = "--backups",
             description = "Keeps backing the local cluster up, and restores each backup afterwards.")
@@ -95,6 +104,9 @@ public final class AuditCommand implements Callable<Integer> {
                     "Deals its servers evenly to 3 or more zones. Kills, freezes and cuts then take a whole zone.")
     private int zones;
 
+    // Off by default, as it needs a local cluster and more processor time (journal/cost-of-tls.md). It checks rights
+    // and quotas too; how many more bugs it finds was not measured. Turn it on after a change to security, and for a
+    // release.
     @Option(
             names = "--secure",
             description = "Gives the local cluster TLS and tokens, and tries the rights and quotas.")

@@ -97,9 +97,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--driver-jvm", paramLabel = "OPTION", description = "An option for those JVMs. Repeatable.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    // Off by default, as clients take shortcuts. It gains only a comparison: in one noisy run, 16.5 ms at the median
+    // without them and 11.1 with (journal/shortcut.md). Turn it on to measure what they are worth.
     @Option(names = "--no-shortcuts", description = "Take all turns through each process's own gateway.")
     private boolean noShortcuts;
 
+    // Off by default, as clusters balance. It keeps the balancer's moves out of a measurement; that gain was not
+    // measured. Turn it on to measure one fault or one placement alone (journal/admission.md, journal/balancing.md).
     @Option(names = "--no-balance", description = "Turn the cluster's balancing by load off, and leave it off.")
     private boolean noBalance;
 

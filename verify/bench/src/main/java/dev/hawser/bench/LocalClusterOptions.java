@@ -37,6 +37,9 @@ final class LocalClusterOptions {
     @Option(names = "--placement", paramLabel = "neighbours|spread", description = "As for 'hawser init'.")
     private Placement placement = Placement.NEIGHBOURS;
 
+    // Off by default, as a cluster on loopback needs no security, and each client would need a token. It gains a trial
+    // of rights and TLS; that gain was not measured. Turn it on to try those, or to measure as in production. One run
+    // cost a tenth more of the servers' processor time and 1 to 2 ms at the median (journal/cost-of-tls.md).
     @Option(names = "--secure", description = "Use TLS and tokens, with trial certificates.")
     private boolean secure;
 

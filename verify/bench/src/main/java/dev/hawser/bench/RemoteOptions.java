@@ -50,6 +50,9 @@ final class RemoteOptions {
     @Option(names = "--load-only", description = "Load the data for later runs, and stop.")
     boolean loadOnly;
 
+    // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain was
+    // not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
+    // journal/cost-of-tls.md.
     @Option(names = "--tls", description = "Use TLS, and trust what the JVM trusts.")
     private boolean tls;
 

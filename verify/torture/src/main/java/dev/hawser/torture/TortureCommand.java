@@ -50,6 +50,9 @@ public final class TortureCommand implements Callable<Integer> {
                     "Deal the servers out to zones, at least as many as replicas, and lose a whole zone now and then.")
     private int zones;
 
+    // Off by default, as it wants more servers and a longer run. It checks an operator's changes amid faults; how many
+    // more bugs it finds was not measured. Turn it on after a change to membership or placement, and for a release
+    // (journal/operator-drill.md).
     @Option(
             names = "--changes",
             description = "Add, drain, replace, remove and restart servers, and add groups, with and without faults.")

@@ -39,6 +39,10 @@ public record ServerConfig(
 
     public static final int MAX_ID = 32_767;
     private static final int MAX_THREADS = 64;
+    // Off by default, as it lets anyone on the network read and change everything. It spares an operator the
+    // certificates and the cost of TLS, which in one run was a tenth of the servers' processor time and 1 to 2 ms at
+    // the median (journal/cost-of-tls.md). Turn it on only for a trial, or on a network that only trusted programs can
+    // reach.
     private static final String OPEN_NETWORK = "security.allow-unsecured-network";
 
     /**
@@ -72,6 +76,9 @@ public record ServerConfig(
                 settings.number("threads.store", 1, MAX_THREADS, storeThreads),
                 settings.number("threads.gateway", 1, MAX_THREADS, gatewayThreads),
                 maxConnections,
+                // Off by default, as it opens a second port that asks for no token. It gains metrics and the probes of
+                // health and readiness; neither that gain nor its cost was measured. Turn it on in production, on a
+                // network that you trust (journal/seeing-a-slow-server.md).
                 settings.address("monitor.listen").orElse(null),
                 settings.choice("log.level", "info", List.of("error", "warn", "info", "debug", "trace")),
                 Tuning.from(settings, maxConnections),
