@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug that was found in or after commit 022522e1: how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
+One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
 A bug that is open has a test that is expected to fail, and a line in the README's [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
 
 | Bug | Reports | Harm | State |

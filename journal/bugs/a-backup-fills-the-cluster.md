@@ -2,6 +2,8 @@
 
 Reports: S6. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** A backup's copies took over half the heap of its gateway, and all growth in the cluster was refused meanwhile.
 
 **Cause.** Those copies counted as the gateway's data.

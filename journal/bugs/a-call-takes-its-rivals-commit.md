@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** a reviewer of the clients' fixes.
+
 **How it showed.** A call's attempt never arrived. Another process adopted its id and committed, and the share was deleted. The first call then ended as committed, with its own body's value, though none of its writes were made. Both clients did so.
 
 **Cause.** A call whose share is deleted [resolves its id](unknown-before-the-deadline.md), and the answer did not say which attempt had committed.

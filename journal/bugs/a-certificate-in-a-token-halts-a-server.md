@@ -2,6 +2,8 @@
 
 Reports: X2. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** A token whose header had a `jwk` with 4,400 nested sequences halted a server on JDK 17.0.15.
 
 **Cause.** The header's key is parsed before any signature is checked, and the JDK overflowed its stack on it. The error reached the handler that halts the server.

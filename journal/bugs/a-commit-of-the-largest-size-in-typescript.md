@@ -2,6 +2,8 @@
 
 Reports: T12. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A commit of 250,000 writes made 29 sessions in 15 s, and ended as unknown.
 
 **Cause.** The client did not count the lists of parts and of groups among a packet's items.

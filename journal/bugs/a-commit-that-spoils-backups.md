@@ -2,6 +2,8 @@
 
 Reports: X4 S3. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of security, and by the reviewer of the store.
+
 **How it showed.** A writer sent a `Place`, and a patch of 1 MB on the key that the place makes. The stored object was above the limit. `backup` and `restore --check` passed, and `restore` failed every time.
 
 **Cause.** `Growth` counted places and appends as writing only their own keys. A rehearsal is no cure for appends, which get other keys in it than in the commit: that could also hide a large object from a patch. The check of a file did not apply the rules of the restore.

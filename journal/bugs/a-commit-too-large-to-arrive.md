@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: open.
 
+**Found by** the reviewer of the account of memory.
+
 **How it showed.** A lone client sent a commit of 12 MB to a full server of 256 MB. It got no refusal, and ended as unknown at its deadline. From reading, the client sends it again in each new session, so its other calls suffer too, and a call without a deadline does not end.
 
 **Cause.** [Arriving messages](large-commits-overrun-a-small-heap.md) may take four times what one commit may. Beyond that the port closes the connection, before the gateway has read whose commit it is.

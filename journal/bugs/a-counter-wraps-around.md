@@ -2,6 +2,8 @@
 
 Reports: C17. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** Adding 1 to `Long.MAX_VALUE` committed, and gave `Long.MIN_VALUE`.
 
 **Cause.** An add without bounds had no guard, in either client.

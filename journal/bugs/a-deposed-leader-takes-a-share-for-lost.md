@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** The harsh seed 1028000430 lost a confirmed commit, without any force. The directory named the source as the holder after a move had ended in the target, and the source went on from its sealed copy.
 
 **Cause.** It came with the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). A deposed leader lacked the share's arrival, looked for a copy, and found none. A share without a copy cannot move, so it told the directory that the next move had ended with the share in its own group.

@@ -2,6 +2,8 @@
 
 Reports: P7. Harm: wrong answer. State: fixed.
 
+**Found by** the independent checker of the promises.
+
 **How it showed.** An add that would take a counter out of bounds was aborted as `GUARD_FAILED` if its first answer was lost.
 
 **Cause.** Both had one reason on the wire, and clients told them apart by the key. A no that is repeated from the ledger has no key.

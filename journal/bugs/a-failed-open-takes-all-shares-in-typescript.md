@@ -2,6 +2,8 @@
 
 Reports: C10. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** While an open was pending, the last shares were set aside, and the next snapshot had none.
 
 **Cause.** They must leave the frames for the open to succeed, but left the snapshot too.

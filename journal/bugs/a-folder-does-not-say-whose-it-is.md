@@ -2,6 +2,8 @@
 
 Reports: R1. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** Six of nine servers were started on each other's folders, and discarded all copies of two groups. A log of another cluster won an election, and `init` took a folder that had a log.
 
 **Cause.** No file named the server, and only the directory's files named the cluster.

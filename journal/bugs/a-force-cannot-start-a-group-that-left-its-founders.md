@@ -2,6 +2,8 @@
 
 Reports: R11. Harm: hang. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** A group had moved, and its holders then lost their disks. The force was accepted, and no leader ever came.
 
 **Cause.** A replica without a log takes the founders for the members. It was not among them, so it never stood.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: open.
 
+**Found by** a reviewer of the fixes for forces.
+
 **How it showed.** In a story. A newcomer had caught up and had no vote yet, when all three voters lost their disks. The force was accepted, and no leader came.
 
 **Cause.** The empty voters [back no log below the order's floor](a-force-passes-over-the-best-log.md), and a replica that is no voter by its own log never stands. The guide's way out is to empty the newcomer's folder, which gives up the only copy.

@@ -2,6 +2,8 @@
 
 Reports: V1. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of views.
+
 **How it showed.** A share with 100 objects moved, the ends of all logs were damaged, and the groups were forced. The share was then empty, though all three disks had held it.
 
 **Cause.** The directory still knew of the move. Each group went by its word alone: the source dropped its copy, and the target started with nothing.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** the author of 42f2ca28, while working on other fixes.
+
 **How it showed.** In a story, all replicas of the directory took an order to force them, and restarted before a leader had logged its era. A new share then got the id of one that the force had lost.
 
 **Cause.** Only the replicas' memory knew of the force until it was logged. Without that mark no ids were skipped, and a server with the lost versions would have been taken for the true history.

@@ -2,6 +2,8 @@
 
 Reports: R9. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** Two replicas had damaged checkpoints, and the third took 8 s to read its own. After a force, the two damaged ones elected a leader with none of 301 commits.
 
 **Cause.** A damaged replica forced itself after 4.5 s, whatever the others were doing, and at once if the order came twice. A replica that was reading its checkpoint answered nothing. Stale replicas did not wait at all.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** a reviewer of the fixes for forces.
+
 **How it showed.** In two stories. A group was moving back to its founders when its voters restarted on copied folders. The force should have lost nothing, and the group started empty.
 And two old snapshots elected a leader half a second after the order, while the sound third replica was silent for two seconds.
 

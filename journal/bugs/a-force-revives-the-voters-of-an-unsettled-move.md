@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** a reviewer of the fixes for forces.
+
 **How it showed.** In a story. A group had changed its voters, and the directory had not heard of that yet. A former voter started on an old copy of its folder, the present ones on current copies, and the group was forced.
 The former voter led without the later commits, though running replicas had them all.
 

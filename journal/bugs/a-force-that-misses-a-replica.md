@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: fixed.
 
+**Found by** a reader of the changed tests.
+
 **How it showed.** In a story, the order of a `force-rejoin` was lost on its way to one of two running replicas. The command succeeded, and the directory stayed stopped until it was given again.
 
 **Cause.** The first fix for [replaced runs](a-replaced-run-wakes-and-counts.md) had a replica count a forced vote only once it had had the order itself, and the order was sent once.

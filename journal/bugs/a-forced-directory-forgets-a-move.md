@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** a reviewer of the fix for moves after a force.
+
 **How it showed.** In stories written to break the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). Group 0 was forced while every server that knew of a move was off. The next move then gave the source's sealed copy to a second group, and ten commits vanished, though no group that held the share had lost anything.
 If the source had freed its copy, the next move never ended. If the first move had only reached its seal, the share stayed unavailable. And if the source was forced too, it served the share beside the target, and what it confirmed vanished at the next move.
 

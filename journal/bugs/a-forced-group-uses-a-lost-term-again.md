@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** the author of f880c2ac, while working on other fixes.
+
 **How it showed.** A leader crashed, and the other two servers committed in the next term. Then one of those was down and the other had an empty disk, and the group was forced. When the absent server came back, it applied the lost commits as a follower, and so held other data than its group.
 
 **Cause.** The forced group elected its leader in the next term that it knew of, which the lost history had used from the same index. Entries with the same term and index pass for the same, so no comparison showed that the logs had parted.

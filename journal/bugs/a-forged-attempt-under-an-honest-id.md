@@ -2,6 +2,8 @@
 
 Reports: K41. Harm: security. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A client sent other work as the first attempt of an id that an honest process of the same identity had minted. That process then used the id, was told `Committed`, and nothing of its work was written.
 
 **Cause.** An attempt was known by its id and number alone. A group that had voted on one such attempt repeated that vote for any other.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** In the harsh seeds' act `ForcedMoves`, a group was forced and lost a share's arrival, while the share had already moved on. The directory then heard of that move. A gateway that had asked the forced group for a copy never opened the share, and `status` said nothing.
 
 **Cause.** A group is silent about a move that it has not seen, and this one never would. The hub went by the directory only if a group's whole feed stood still.

@@ -2,6 +2,8 @@
 
 Reports: X9. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** A client without rights renewed with a token of 38 MB. Four such ended a server of 2 GB.
 
 **Cause.** A renewal could be as large as any message, and a token's claims are parsed before its signature is checked.

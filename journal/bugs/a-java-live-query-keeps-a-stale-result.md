@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** the author of ba02e5ff, while working on other fixes.
+
 **How it showed.** One live query showed a box in its slot, and that slot went into doubt. Another then showed the box in its next slot, so a screen had it twice.
 
 **Cause.** What a query threw was only logged, and its listener was not told. The TypeScript client had been mended, and the Java one had only a warning in the guide.

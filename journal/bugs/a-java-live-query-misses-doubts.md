@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** a reviewer of the clients' fixes.
+
 **How it showed.** A query that catches `InDoubtException` went on showing an object that had gone into doubt. Each query also kept the whole snapshot of its last run.
 
 **Cause.** It ran again only for a changed value, or once all of its doubts had ended. Its reads never moved on to a later snapshot.

@@ -2,6 +2,8 @@
 
 Reports: K14 S8. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the reviewer of the store.
+
 **How it showed.** A share that took longer to copy than deletes are remembered, and had a delete now and then, was copied again and again.
 
 **Cause.** The source forgot deletes during the pass, so the next pass was a whole copy again, and a whole copy is never sealed.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** a reviewer of the fix for moves after a force.
+
 **How it showed.** In a story. A source called a move off, and its word to the directory was held up. It then lost that part of its log, was forced, and sealed the share. The target served it and confirmed a commit. The old word then reached the directory before the target's, the source went on from its own copy, and the commit vanished.
 
 **Cause.** A holder took back any copy that it had sealed by the latest move, even one that it had sealed for another group.

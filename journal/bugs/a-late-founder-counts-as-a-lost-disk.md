@@ -2,6 +2,8 @@
 
 Reports: found while checking the fixes for K6 and R3. Harm: hang. State: fixed.
 
+**Found by** somebody who checked the fixes for K6 and R3.
+
 **How it showed.** A majority of its founders had started an added group. The last founder came later, and before it had caught up, one other server lost its disk. The group stayed stopped, as if most of its disks were lost.
 
 **Cause.** An empty replica of a group that has had a leader counts as incomplete. That was exact while a group started only with all its founders.

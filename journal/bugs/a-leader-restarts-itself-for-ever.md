@@ -2,6 +2,8 @@
 
 Reports: R13. Harm: hang. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** In a storm, a group with all servers up committed nothing, and its term rose every second.
 
 **Cause.** The leader's log had two changes of members inside one long command. A new node of the library applies its log up to the last change but one, and so took its snapshot inside that command. The followers then needed a checkpoint from there,

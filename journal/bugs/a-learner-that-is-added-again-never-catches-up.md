@@ -2,6 +2,8 @@
 
 Reports: R12. Harm: hang. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** In a storm, a move stayed open until the leader's next checkpoint. The learner installed a checkpoint, and answered every further offer with a mismatch.
 
 **Cause.** A late acknowledgement from the server's earlier membership made the library ask for a checkpoint. The offer carried a beat that began after that checkpoint, which the learner could never match.

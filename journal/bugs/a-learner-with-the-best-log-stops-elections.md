@@ -2,6 +2,8 @@
 
 Reports: R6. Harm: hang. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** A leader was cut off as it appended the promotion of a learner. The next leader's first entry reached only that learner, and the leader crashed. With all servers up, nobody was elected again.
 
 **Cause.** The old leader needed all four votes, as one voter was rejoining. The learner had the best log, so it refused, but it never stood.

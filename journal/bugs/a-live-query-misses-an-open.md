@@ -2,6 +2,8 @@
 
 Reports: T9. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A query that had caught `ShareNotOpenError` never ran again.
 
 **Cause.** `TrackedReads` did not record the names that were not open.

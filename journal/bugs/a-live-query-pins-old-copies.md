@@ -2,6 +2,8 @@
 
 Reports: T8. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A hundred queries of one number each held 254 MB beside a busy share of 2 MB.
 
 **Cause.** A query kept the snapshot of its last run until it was outdated. So did a transaction that waited for a change.

@@ -2,6 +2,8 @@
 
 Reports: R7. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** After the newest segments were cut short, zeroed or removed, the servers started without a word, and lacked confirmed commits.
 
 **Cause.** Nothing outside the log said how far it reached.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
+**Found by** the author of b5c96ab4, while working on other fixes.
+
 **How it showed.** A label of over 60 characters was cut. The documented limit is 64, and Java refuses more.
 
 **Cause.** The client had a limit of its own, and cut to it.

@@ -2,6 +2,8 @@
 
 Reports: T15. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** It waited out its deadline, and was aborted as `nothingChanged`.
 
 **Cause.** An outline that was stopped was always taken to wait for a change.

@@ -2,6 +2,8 @@
 
 Reports: T6. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A consumer of a queue never read its socket again after its group had paused for 5 s.
 
 **Cause.** Each call was refused without waiting for anything but promises, so the loop was an endless chain of microtasks.

@@ -2,6 +2,8 @@
 
 Reports: R8. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** All replicas started once without their checkpoints. When those were put back, the 40 commits after them were gone.
 
 **Cause.** A replica that could not use its entries truncated them at once.

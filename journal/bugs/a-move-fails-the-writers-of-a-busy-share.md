@@ -2,6 +2,8 @@
 
 Reports: K15. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A share was rewritten faster than it was copied. The last pass took longer than the deadlines, and 91 calls failed.
 
 **Cause.** The target asked for the seal as soon as passes stopped shrinking, however long they were.

@@ -2,6 +2,8 @@
 
 Reports: K7 S4. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the reviewer of the store.
+
 **How it showed.** The partial copy took the heaps to their limit. The move waited for room, and the whole cluster refused new data until an operator called it off.
 
 **Cause.** The target took no piece while the cluster was full, and kept those that it had.

@@ -2,6 +2,8 @@
 
 Reports: K13 P8. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
+
 **How it showed.** A stored id, or a `take` that had waited, was refused as `INVALID` once its share had moved to a new group. A worker takes that to mean that a rival has done the job.
 
 **Cause.** A group refused every id up to the youngest that had been fenced before it was added, as it lacks those fences.

@@ -2,6 +2,8 @@
 
 Reports: X15. Harm: hang. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** 65,000 probes in one packet, from a session with 4,000 shares, stopped its thread for 4 s.
 
 **Cause.** A probe walks through all the session's shares, but was charged as one item, and only after the whole packet.

@@ -2,6 +2,8 @@
 
 Reports: T1. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A hook whose scan met a doubt kept its last list, while another hook showed a later move out of that list.
 
 **Cause.** `LiveQuery` kept its result in doubt, however old.

@@ -2,6 +2,8 @@
 
 Reports: S2. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** A restore was paused, and a second run finished. An application deleted objects. The first run woke, and wrote them back.
 
 **Cause.** The restorer took any empty range for one that was not restored yet.

@@ -2,6 +2,8 @@
 
 Reports: K3. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A newer program stored `cargo.hazard`. An older one, whose snapshot lacked that commit, put an edit of `cargo.kg`, and the hazard was gone.
 
 **Cause.** `putObject` read the key only if the snapshot showed something nested to keep.

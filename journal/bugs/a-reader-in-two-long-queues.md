@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: open.
 
+**Found by** a reviewer of the fixes for turns.
+
 **How it showed.** On a real server, 25 processes read a busy object that their identity might only read, and wrote another. They and 25 rivals had bodies of 100 ms, so a round took over 3 s. In a minute the unluckiest had no commit.
 
 **Cause.** It is the price of [a fix](a-waiting-reader-keeps-writers-out.md), which is kept, as the bug before it let a reader stop all writers. After 3 s such a turn keeps only one side, and may lose on the other.

@@ -2,6 +2,8 @@
 
 Reports: K26. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** `update` replaced a nested object as a whole. An element of an array or set that was rebuilt field by field lost the fields that the program did not name.
 
 **Cause.** Neither was treated as an edit, though a built record is one everywhere else.

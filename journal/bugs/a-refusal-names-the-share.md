@@ -2,6 +2,8 @@
 
 Reports: X17. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** `Reopen`, `Delete` and `Hello` name shares by ids, which count from 1. Their refusals gave the names.
 
 **Cause.** One text served all refusals.

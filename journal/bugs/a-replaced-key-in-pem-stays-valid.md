@@ -2,6 +2,8 @@
 
 Reports: X18. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** After a file with a key in PEM had been replaced, the old key's tokens were accepted and the new key's refused.
 
 **Cause.** A PEM was read only at the start.

@@ -2,6 +2,8 @@
 
 Reports: K1 P1. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
+
 **How it showed.** A server froze, and a stand-in with its id caught up. The network split, with one of the two on each side, and the old one woke. Each side had a majority, and two clients got the same free slot.
 
 **Cause.** A replica was trusted if it said that it was not rejoining. The old run had never restarted, and nothing recorded that it had been replaced.

@@ -2,6 +2,8 @@
 
 Reports: K16. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** With tiny sizes, 2 MB of data and one writer of small commits, an empty replica was not ready after a minute. It was ready 1.3 s after the writer had stopped.
 
 **Cause.** A checkpoint is of use only until the log after it has filled. If a fetch took longer than that, the leader offered a newer one, and the follower began again.

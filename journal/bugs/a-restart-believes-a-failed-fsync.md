@@ -2,6 +2,8 @@
 
 Reports: R2. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** Thin volumes filled up, and the servers were restarted. All commits after that were gone at the next reboot.
 
 **Cause.** After a failed fsync Linux keeps the pages in its cache, and marks them clean. Recovery read the flush from there, and the log went on behind a hole.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the account of memory.
+
 **How it showed.** A backup of 450,000 small objects, which took 29% of a heap of 512 MB, was restored into three servers of that size. The restore stopped twice with "too many requests are under way", and only its third run ended well.
 
 **Cause.** It kept 32 blocks in flight, and stopped at any refusal. That fitted the gateway's old budget of 128 MB, but not one that [shrinks with the heap](large-commits-overrun-a-small-heap.md).

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** the author of b5c96ab4, while working on other fixes.
+
 **How it showed.** An `open` of a share that was open already returned at once, with a copy that could lack a confirmed commit. A `create` could so return a share that had been deleted.
 
 **Cause.** Only a share that was still on its way waited for a fresh view. [The TypeScript client](a-second-open-is-stale-in-typescript.md) had been mended for all.

@@ -2,6 +2,8 @@
 
 Reports: T11. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** 19 of 20 opens of a share that was open already lacked a commit that had been confirmed before the call.
 
 **Cause.** An opening ended as soon as the latest snapshot had the name.

@@ -2,6 +2,8 @@
 
 Reports: T5. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** With renders of 100 ms the view was 10 s old, and most calls were refused as `slowLink`.
 
 **Cause.** A browser gives each packet a task of its own, so each frame cost a render, and verdicts waited behind the frames.

@@ -2,6 +2,8 @@
 
 Reports: P10. Harm: lost data. State: partly fixed.
 
+**Found by** the independent checker of the promises.
+
 **How it showed.** In a cluster with one replica, a store came back with an old folder and served at once, while the other store and a client had seen later commits.
 
 **Cause.** A sole voter has no other voter to ask, and could not tell an old disk from its own.

@@ -2,6 +2,8 @@
 
 Reports: C6. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** `require` threw for a key whose put had been confirmed before the call. A short wait ended as `nothingChanged` on a view from before the call, and also when the change came too late to be used.
 
 **Cause.** Neither ending asked the cluster.

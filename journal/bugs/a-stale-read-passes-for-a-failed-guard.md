@@ -2,6 +2,8 @@
 
 Reports: C1 P3. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the Java client, and by the independent checker of the promises.
+
 **How it showed.** A body read in one group which slot to update in another. When the box had just moved, it was aborted as `GUARD_FAILED`, though the guard holds in every serial order. That needed no fault if the group of the read voted last.
 
 **Cause.** The gateway passed a guard's no on unless another group reported a conflict. A group that had given up, or was silent, had never looked at its reads. Bounds, `OBJECT_TOO_LARGE`, `TOO_MUCH_WORK` and `CLUSTER_FULL` went the same way.

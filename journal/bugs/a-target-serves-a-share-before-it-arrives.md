@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** Seed 3 of `HostileClientsTest` halted a server with "share 5 arrives in a group that serves it". An honest process can do the same.
 
 **Cause.** It came with the [fix for moves after a force](a-force-empties-a-share-that-had-moved.md). A forced source seals a moving share at once, and gateways follow the seal. If the target had not logged a first piece by then, it had no note of the share, and took it for an empty one of its own.

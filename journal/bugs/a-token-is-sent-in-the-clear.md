@@ -2,6 +2,8 @@
 
 Reports: X20. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** With a token and no authority, both clients and the command line wrote the token to a plain socket.
 
 **Cause.** Nothing checked. The server refuses such a connection, but only once the token has crossed the network.

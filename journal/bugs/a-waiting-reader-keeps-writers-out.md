@@ -2,6 +2,8 @@
 
 Reports: none. Harm: security. State: fixed.
 
+**Found by** a reviewer of the fixes for turns.
+
 **How it showed.** An identity could write one share and read all. It held a long turn on a key of its own, and asked for a second turn on that key and on the whole of another share. It withdrew that one before it came, and asked again.
 The other share's only writer had no commit in 30 s.
 

@@ -2,6 +2,8 @@
 
 Reports: T10. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** It got either the difference from the old copy or all objects, depending on whether another share had changed meanwhile.
 
 **Cause.** `copyBefore` compared generations, which a reopened share keeps.

@@ -2,6 +2,8 @@
 
 Reports: C16. Harm: broken promise. State: partly fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** After a Java program has widened a field to `BigDecimal`, an old TypeScript program reads a `Decimal` where it declares a number. `fee + 1` gave the text `51` for a fee of 5.
 
 **Cause.** TypeScript's types do not exist at run time, so a value is read as what is stored.

@@ -2,6 +2,8 @@
 
 Reports: K44. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** By reading. A body that began before its share went aside can commit below the view, which has moved on. The process had acknowledged that time, so an unheard commit was kept for an hour, and not a day.
 
 **Cause.** The Java client acknowledged the view's time, whichever shares the view had.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** In the harsh seed 1029000919, groups were added while servers were suspended and one lost its disk. After the healing, group 3 had no leader for a minute, although all its replicas were up.
 
 **Cause.** A founder told the directory that it was starting its replica, and was then suspended, while the other two started the group. It lost power before it had seen a term.

@@ -2,6 +2,8 @@
 
 Reports: T3. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** With zone.js or Bluebird loaded, or with a body from another realm, a body that deleted a container, awaited something and put it elsewhere was committed with only the delete. A generator was committed without having run.
 
 **Cause.** `Draft.execute` tested `instanceof Promise`.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: fixed.
 
+**Found by** the independent checker of the promises.
+
 **How it showed.** In the check of the promises, a group was frozen for 3.5 s. All TypeScript calls that were under way ended as unknown after 10 s, although they had committed. Without a deadline they would never have ended.
 
 **Cause.** An earlier fix has a gateway forget an attempt whose group it cannot reach, since the process sends it again. Java's client does. TypeScript's did so only after a refusal, or in a new session.

@@ -2,6 +2,8 @@
 
 Reports: X1 X3. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** After an empty packet, a connection without a token sent a hello of 38 MB, and four such ended a server. Fifty connections that sent only empty packets kept every place.
 
 **Cause.** The port lifts its limits on a stranger after one packet. The gateway found no message in an empty one, and went on waiting for the hello.

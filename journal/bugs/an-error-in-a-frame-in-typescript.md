@@ -2,6 +2,8 @@
 
 Reports: C2. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** From reading, as the sibling of the Java client's bug. After an unexpected error while a message was handled, the client reconnected and went on with whatever state that had left. It also threw the error on, which ends a Node process.
 
 **Cause.** `Session` treated every error as a broken link.

@@ -2,6 +2,8 @@
 
 Reports: B1. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** After a pause or a wait of hours, an attempt was sent under an id that was born before it.
 
 **Cause.** An id is born at the last time that the process has heard of, and never changed.

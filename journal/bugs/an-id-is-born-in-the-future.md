@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** the independent checker of the promises.
+
 **How it showed.** In the check of the promises, a process was cut off for 5 s, and its time of day jumped ahead by 5,000 s meanwhile. Its new ids were refused as `INVALID` on the healthy cluster, and `resolve` threw for them, in any process.
 
 **Cause.** The fix of [an id that has expired at birth](id-is-born-expired.md) estimated the cluster's time by the process's clocks, in both clients. A jump of the time of day looks like a machine's sleep.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: hang. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** In a harsh seed, a process on a throttled link was paused for 2.7 s, and later dialled into a black hole. Ten seconds on, and 8 s after all faults had healed, it was still waiting for that welcome.
 
 **Cause.** A dial is allowed five round trips, by the least of the last three probes. All three had queued on the link and lain through the pause. Nothing bounded the result, which also delayed the state `DISCONNECTED`. A long reply on a slow link can do the same.

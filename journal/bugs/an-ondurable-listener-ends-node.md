@@ -2,6 +2,8 @@
 
 Reports: T7. Harm: crash. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** The process ended before the caller was told of its commit.
 
 **Cause.** The listener ran in a bare microtask.

@@ -2,6 +2,8 @@
 
 Reports: S9. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** An open of a share that had been asked for before took that answer, which may lack a commit that was confirmed between the two calls.
 
 **Cause.** No second request is sent for a name that is being asked for.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** the simulation.
+
 **How it showed.** In one of 17,500 seeds of `StormTest.soItIsUnderAFewKindsOfFault`. A server ran twice. The group was forced, but all voters agreed on a leader first, whose first entry admitted one of the two runs.
 One voter got no entries, lost that leader, and was then forced by the order that it still had. With the other run it elected a second leader, which lacked commits that were confirmed after the force.
 

@@ -2,6 +2,8 @@
 
 Reports: B3. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** A group was down for 70 minutes. Ten seconds after its return, the ids that had been unknown all that time resolved as `Expired`.
 
 **Cause.** The floors were held meanwhile, but the gauges went on aging, so the floors then rose in one leap. An outage of the directory stops resolves as well, and did not even hold the floors.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
+**Found by** a reviewer of the clients' fixes.
+
 **How it showed.** An old program read a value that is just an enum as its `UNKNOWN`, and put that under another key, or appended it to a queue. The text `UNKNOWN` was stored.
 
 **Cause.** A constant is one instance, and cannot carry what it was read from.

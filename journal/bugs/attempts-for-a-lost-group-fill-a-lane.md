@@ -2,6 +2,8 @@
 
 Reports: K8. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** 300 processes started 100 calls each as a group went down. A minute later their gateway still held 16,384 attempts, and refused a new process on a healthy group as `OVERLOADED`.
 
 **Cause.** A lane forgot an attempt that it had sent only at its verdict, or with its session.

@@ -2,6 +2,8 @@
 
 Reports: C8. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** It had run 1,773 times after 8 s, with a deadline of 1 s.
 
 **Cause.** Unwinding the body closed the share, so no later snapshot had it, and that loop never looked at the deadline.

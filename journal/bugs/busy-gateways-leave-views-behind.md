@@ -2,6 +2,8 @@
 
 Reports: L6 K30. Harm: hang. State: fixed.
 
+**Found by** the tester of load, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** Six gateways shared one core. At 6,000 calls a second some processes stayed current, and the views of the others fell 77 s behind. After stalls, processes wandered until every gateway held every share, and the cluster did not recover when the load fell.
 
 **Cause.** Everything that paces frames assumed that a pass of the lane's loop is short. All bulky frames together got one step in each pass, and any other frame one part. A receipt that had waited for the lane looked like a queue on the link, so the window shrank.

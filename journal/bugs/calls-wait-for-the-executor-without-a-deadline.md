@@ -2,6 +2,8 @@
 
 Reports: L2. Harm: hang. State: fixed.
 
+**Found by** the tester of load.
+
 **How it showed.** At twice the rate that the executor could run, nothing committed until 50 s after the overload had ended.
 
 **Cause.** A new call went to the executor before the loop knew of it, and its body was run however late.

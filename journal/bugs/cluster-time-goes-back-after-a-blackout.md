@@ -2,6 +2,8 @@
 
 Reports: B2. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** After a blackout, the only group that could elect a leader had been down for five minutes before it. Running processes were refused, and `resolve` said that a committed id was of another cluster.
 
 **Cause.** A starting server learned the time only from groups that had a leader.

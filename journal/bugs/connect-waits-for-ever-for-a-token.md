@@ -2,6 +2,8 @@
 
 Reports: T14. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** With a deadline of 1 s, `connect` was still waiting after 10 s. With an endless deadline it failed at once.
 
 **Cause.** The deadline's timer started after the token had come. A timer of over 31 bits fires at once.

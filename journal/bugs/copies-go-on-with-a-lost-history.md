@@ -2,6 +2,8 @@
 
 Reports: V2 V3 V4 C9. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of views, and by the reviewer of the Java client.
+
 **How it showed.** After a force, or after all disks were put back, a gateway served what the group had lost, and hid later commits or stood still for hours. A running process committed on its copy,
 and the cluster then held a container in two slots.
 

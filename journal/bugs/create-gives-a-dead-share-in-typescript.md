@@ -2,6 +2,8 @@
 
 Reports: K11. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A caller that got `ShareDeletedError` and called `create` was given the dead share.
 
 **Cause.** The denial comes before the gateway's notice, and the view still had the share.

@@ -2,6 +2,8 @@
 
 Reports: K11. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A transaction threw `ShareDeletedException`, and the `create` that followed gave the dead share.
 
 **Cause.** The denial came before the gateway's notice, and the view heard only the notice.

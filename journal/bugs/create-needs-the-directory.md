@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
+**Found by** the independent checker of the promises.
+
 **How it showed.** In the check of the promises, two of the directory's three voters were killed. `create` of a share in a healthy group then failed after 10 s, so no sample program could start.
 
 **Cause.** The fix of [late orders](late-orders.md) has every `create` read the latest directory, so that no deletion whose caller has given up strikes what it returns. Such a deletion may lie in a log whose majority is down.

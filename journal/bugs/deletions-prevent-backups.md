@@ -2,6 +2,8 @@
 
 Reports: K20. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** One program deleted a share every 100 ms, and no backup was taken in 20 s.
 
 **Cause.** The cut began again after any deletion, and then waited for a probe to show that its view was later than that.

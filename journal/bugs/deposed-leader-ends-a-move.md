@@ -2,6 +2,8 @@
 
 Reports: H3. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the host.
+
 **How it showed.** A leader slept while its group moved from servers 1, 2 and 3 to 1, 2 and 4, and was ordered back. It woke, found that its old voters were the wanted ones, and reported the move as done.
 Server 4 was removed while it voted. Confirmed commits were then on one disk alone, and one restart stopped the group for good.
 

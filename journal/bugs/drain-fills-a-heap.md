@@ -2,6 +2,8 @@
 
 Reports: H4. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the host.
+
 **How it showed.** Six stores in three zones were each at 28%. `hawser drain 6` put all its replicas on the other server of its zone, which was then at 56%, and the whole cluster refused new data.
 
 **Cause.** The planner chooses a replica's new server by zones and counts alone.

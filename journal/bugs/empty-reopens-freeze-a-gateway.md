@@ -2,6 +2,8 @@
 
 Reports: X14. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** A session without rights that gave no receipts sent reopens of no shares. Others on its thread stood still.
 
 **Cause.** Such opens took no room and piled up, and each new one walked through all that waited.

@@ -2,6 +2,8 @@
 
 Reports: C2. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** An executor threw an `OutOfMemoryError` once. The Java process reconnected, lacked 30 of 4,000 boxes for good, and then overwrote confirmed adds. The same error could swallow a call's outcome.
 
 **Cause.** The frame's time was taken as received before all its changes were kept, and the client went on after an error had left its work half done.

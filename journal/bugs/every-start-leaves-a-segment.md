@@ -2,6 +2,8 @@
 
 Reports: R10. Harm: crash. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** A server with one tiny share had 1.3 GB in its folder after 80 starts.
 
 **Cause.** A start ends a segment whose file has the full size, and only the bytes in use counted towards freeing old segments.

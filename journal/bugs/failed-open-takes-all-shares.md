@@ -2,6 +2,8 @@
 
 Reports: C10. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** A console kept its one share in an outage, until it tried to open another of the same group.
 
 **Cause.** The last shares are set aside for any pending open, and the next frame published a view without them.

@@ -2,6 +2,8 @@
 
 Reports: C18. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** The commit succeeded, and each read of the record threw.
 
 **Cause.** `toString` leaves out the plus that `parse` demands.

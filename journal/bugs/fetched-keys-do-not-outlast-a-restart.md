@@ -2,6 +2,8 @@
 
 Reports: K42. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** The documents said so, and a test expected it.
 
 **Cause.** The key set from a `jwks-url` was kept only in memory.

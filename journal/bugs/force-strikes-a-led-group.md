@@ -2,6 +2,8 @@
 
 Reports: B4. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** The path between the operator's gateway and one leader was cut. `force-rejoin` told the other replicas of that leader's groups to vote.
 
 **Cause.** A group counted as led only if the leader itself had answered the survey.

@@ -2,6 +2,8 @@
 
 Reports: R3 P2 K24. Harm: lost data. State: partly fixed.
 
+**Found by** the reviewer of replication, by the independent checker of the promises, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** Server 1 was down while 4 replaced 3. Servers 2 and 3 then started from old copies, and with 1 they elected a leader that lacked all commits since the move. Two empty disks among four voters did the same.
 With one replica, a drained server that came back from an old copy led the group beside its true holder.
 

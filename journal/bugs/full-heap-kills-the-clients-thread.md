@@ -2,6 +2,8 @@
 
 Reports: C3. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** After 300 ms of a full heap the state stayed `CONNECTED`, the view never moved, and no call ended.
 
 **Cause.** Nothing noticed the end of a loop's thread, and only that thread keeps deadlines.

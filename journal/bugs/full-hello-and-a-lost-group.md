@@ -2,6 +2,8 @@
 
 Reports: C20. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** A process had more shares than its hello could name. After a new session in an outage, its view stood still and nothing was sent.
 
 **Cause.** The other shares were asked for in one request, which waited for the lost group.

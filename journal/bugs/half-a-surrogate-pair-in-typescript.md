@@ -2,6 +2,8 @@
 
 Reports: T13. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** A value was read back with a replacement character, two fields became one, and opening one share threw another out of the view.
 
 **Cause.** Only keys were checked. `TextEncoder` replaces half a pair without a word.

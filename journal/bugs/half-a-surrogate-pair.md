@@ -2,6 +2,8 @@
 
 Reports: C11 T13. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client, and by the reviewer of the TypeScript client.
+
 **How it showed.** Text that was cut inside an emoji came back with a question mark. Two such names of shares became one.
 
 **Cause.** Only keys were checked before they were encoded.

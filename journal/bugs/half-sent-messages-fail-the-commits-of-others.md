@@ -2,6 +2,8 @@
 
 Reports: X16 K38. Harm: security. State: fixed.
 
+**Found by** the reviewer of security, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** Three sessions without rights half sent 79 MB. An honest commit of 2 MB then lost its connection at each try.
 
 **Cause.** The port had one limit on such bytes, and closed the connection that asked last.

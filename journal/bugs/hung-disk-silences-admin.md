@@ -2,6 +2,8 @@
 
 Reports: H5. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the host.
+
 **How it showed.** A server's fsync hung while it saved the directory. `status` and `drain` through it timed out, and through another server `status` said that it did not answer.
 
 **Cause.** Admin commands, reports and the planner used the loop that saves the directory for their slow work.

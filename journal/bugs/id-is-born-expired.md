@@ -2,6 +2,8 @@
 
 Reports: B1. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** After a pause of 70 minutes a call ended as unknown, and resolved as expired. A `take` that had waited as long was refused as `INVALID`.
 
 **Cause.** An id is born at the last time that its process has heard of, and never changed.

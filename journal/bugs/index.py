@@ -15,6 +15,7 @@ for page in sorted(here.glob('*.md')):
         text = page.read_text()
         head = HEAD.match(text)
         assert head and head['harm'] in HARMS, f'{page.name} does not begin like the other pages'
+        assert '**Found by**' in text, f'{page.name} does not say who found the bug'
         bug = dict(head.groupdict(), page=page.name)
         if bug['state'] in OPEN:
             for_users = FOR_USERS.search(text)
@@ -26,7 +27,7 @@ bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
 rows = ''.join('| [{title}]({page}) | {reports} | {harm} | {state} |\n'.format(**bug) for bug in bugs)
 (here / 'README.md').write_text(f'''# Bugs
 
-One page for each bug that was found in or after commit 022522e1: how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
+One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
 A bug that is open has a test that is expected to fail, and a line in the README's [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
 
 | Bug | Reports | Harm | State |

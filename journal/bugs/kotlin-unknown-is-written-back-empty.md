@@ -2,6 +2,8 @@
 
 Reports: C4. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** An old program polled a job of a kind that it lacked, and appended it again. The job was gone.
 
 **Cause.** Hidden fields are kept by instance, and an object has only one.

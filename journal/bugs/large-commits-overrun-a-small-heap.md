@@ -2,6 +2,8 @@
 
 Reports: none. Harm: crash. State: fixed.
 
+**Found by** the author of e96967f5, while working on other fixes.
+
 **How it showed.** Two clients that overwrote 20 MB in each commit killed an empty server of 256 MB. Six that sent 30 MB killed a full one, though it refused their commits.
 
 **Cause.** The budgets for a gateway's commits, its unread replies and the leaders' attempts were 128 MB each, and that for arriving messages at least 80 MB, whatever the heap. A heap dump also showed one commit in about eight places at once.

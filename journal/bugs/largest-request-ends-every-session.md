@@ -2,6 +2,8 @@
 
 Reports: C14 T12. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the Java client, and by the reviewer of the TypeScript client.
+
 **How it showed.** An open of 250,001 names, or a commit of 249,999 writes on a share that had moved, made the connection useless.
 
 **Cause.** The gateway counts every list item, and the clients did not.

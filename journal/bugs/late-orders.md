@@ -2,6 +2,8 @@
 
 Reports: K2, P4, P5, S10. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, by the independent checker of the promises, and by the reviewer of the store.
+
 **How it showed.** A gateway was paused with a request in its socket, and another answered the repeat. When the first woke, a refused `force-rejoin` lost a confirmed commit, a `remove` that had been taken back was carried out, and a deleted share came back.
 A repeat of a message between two servers did the same to `drain`, `move` and the planner's steps.
 

@@ -2,6 +2,8 @@
 
 Reports: K5 L4 X7. Harm: crash. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, by the tester of load, and by the reviewer of security.
+
 **How it showed.** A server with a heap of 256 MB died after 23 million plain overwrites, while `status` said "All is well" and `DATA 0%`. Short connections did it sooner, and so did a token without rights that resolved ids of ever new origins.
 
 **Cause.** Only objects counted as data. A ledger keeps every outcome for an hour or a day, and for as long as any group is down. Even a full cluster logged its denials.

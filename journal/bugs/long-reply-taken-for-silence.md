@@ -2,6 +2,8 @@
 
 Reports: K19. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A list of 3,000 names needs 3.5 s on a link of 256 kbit/s. The process dropped its session five times, and failed at the deadline.
 
 **Cause.** The reply was one packet, and a client hears nothing of a packet until it is whole.

@@ -2,6 +2,8 @@
 
 Reports: X6 S5. Harm: security. State: fixed.
 
+**Found by** the reviewer of security, and by the reviewer of the store.
+
 **How it showed.** A writer sent small attempts under one id, each of which a guard denied. The group stood still for seconds, and again after a restart.
 
 **Cause.** Each attempt decoded every earlier verdict on its id.

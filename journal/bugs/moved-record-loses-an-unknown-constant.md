@@ -2,6 +2,8 @@
 
 Reports: C5. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** An old record's constructor gave a default in place of null. Moving it turned `EXPLOSIVE` into `DRY`.
 
 **Cause.** The stored constant was kept only if the field still had the value that it was decoded as.

@@ -2,6 +2,8 @@
 
 Reports: X19. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** With 96,000 names that are mostly quotation marks, the command `shares` got no answer, and every backup begins with it.
 
 **Cause.** The marks double in JSON, so the one reply was larger than a packet.

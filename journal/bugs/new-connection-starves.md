@@ -2,6 +2,8 @@
 
 Reports: L8 K31. Harm: broken promise. State: fixed.
 
+**Found by** the tester of load, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** 400 writers rewrote one object, and a round of its queue took 27 s. Of the 40 that connected anew for each call, none committed after second 50.
 
 **Cause.** A place in the queue lives in the connection. The kept places of the others are always older than a new call, which runs out of time first.

@@ -2,6 +2,8 @@
 
 Reports: K6, H7. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the reviewer of the host.
+
 **How it showed.** A store lost power just before `grow`, or had a failed disk. The new group never started, so no id resolved, new shares could not be opened, and the store could not be replaced.
 
 **Cause.** An empty disk looks like a lost one, so a new group needed all its founders. `grow` also asked only whether the stores were heard.

@@ -2,6 +2,8 @@
 
 Reports: S1. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** Two servers could not reach two others for three seconds, while a worker committed to two groups under an id that another process had minted. It was told `Committed`, and one share or both lacked the write.
 
 **Cause.** `Ledger.voteOn` answered an adopter's attempt with a no if it found no adoption. Leaders pass such answers on without the log, but this one is not final: a deposed leader lacks the adoption that its successor has logged.

@@ -2,6 +2,8 @@
 
 Reports: L1 X11. Harm: crash. State: fixed.
 
+**Found by** the tester of load, and by the reviewer of security.
+
 **How it showed.** Ten clients opened a share of 30 MB through links of 256 kbit/s, while 3 MB of it were rewritten each second. The server had five times the heap that it needed, and died of `OutOfMemoryError`. Readers that gave no receipts did the same.
 
 **Cause.** A frame keeps its shares as they were when it began, until its last byte has left. Nothing added those old states up, or ended a session for them.

@@ -2,6 +2,8 @@
 
 Reports: K25. Harm: lost data. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** With old copies of most of its folders, a group elected a leader that lacked confirmed commits.
 
 **Cause.** An old folder looked like one that had only fallen behind.

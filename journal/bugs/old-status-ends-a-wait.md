@@ -2,6 +2,8 @@
 
 Reports: B5. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of answers from stale state.
+
 **How it showed.** By reading. `hawser move` printed "The move has ended" as soon as a status lacked the move, which is also true at a gateway that has not heard of the order. So did `drain` and `remove`.
 
 **Cause.** A status comes from the gateway's own copy of the directory, and nothing tied it to the order.

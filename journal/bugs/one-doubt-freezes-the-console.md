@@ -2,6 +2,8 @@
 
 Reports: T2. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** With one slot in doubt, a confirmed move jumped back, or the map showed no containers, while the page said that it was live.
 
 **Cause.** One query scanned all shares, and a scan fails if any key is in doubt.

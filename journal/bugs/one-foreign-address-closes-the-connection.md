@@ -2,6 +2,8 @@
 
 Reports: C13. Harm: crash. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** One of two given addresses came to lead to another cluster. After a broken link the process was closed, though the other worked.
 
 **Cause.** The first `WRONG_CLUSTER` from a given address closed it.

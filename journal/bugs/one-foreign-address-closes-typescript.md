@@ -2,6 +2,8 @@
 
 Reports: C13. Harm: crash. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** A process with two addresses closed for good when one of them answered for another cluster.
 
 **Cause.** `Connection` closed at the first such answer.

@@ -2,6 +2,8 @@
 
 Reports: K43. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** From reading. A program whose given gateways had died stayed disconnected beside a working cluster. [Another page](turns-and-gateways-in-typescript.md) has the rest of this report.
 
 **Cause.** The messages that name the cluster's gateways were not used for dialling.

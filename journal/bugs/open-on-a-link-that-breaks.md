@@ -2,6 +2,8 @@
 
 Reports: K17. Harm: hang. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A link of 256 kbit/s broke every 30 s. An open of 2 MB with a deadline of 10 s failed after 429 s, and the process's other share stood still all that time.
 
 **Cause.** The deadline stood still while any frame was arriving, whether that was lost later or had nothing to do with the open. So an open of a lost share also hung while other shares filled the link. The staged copy is thrown away with the session.

@@ -2,6 +2,8 @@
 
 Reports: S9. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** An open ran out of time while its answer was held up. Another process committed. The next open took the old answer.
 
 **Cause.** A name is asked for only once at a time, whoever waits for it.

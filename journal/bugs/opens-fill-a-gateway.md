@@ -2,6 +2,8 @@
 
 Reports: K28. Harm: crash. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** From reading, and then in the simulation: one reader opened 10 MB of shares through a gateway with a heap of 8 MB, and got them all.
 
 **Cause.** The hub copied whatever a session asked for.

@@ -2,6 +2,8 @@
 
 Reports: L7. Harm: broken promise. State: fixed.
 
+**Found by** the tester of load.
+
 **How it showed.** 200 processes had unknown outcomes for 20 s. On the idle cluster 190 of them then had every call refused as `OVERLOADED`, and came back at two a second.
 
 **Cause.** The library took a new origin after each unknown outcome, and so used up its identity's ration by itself.

@@ -2,6 +2,8 @@
 
 Reports: K3. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A new program stored `cargo.hazard`. An old one then put an edit of the weight, from a snapshot that lacked that commit, and the hazard was gone.
 
 **Cause.** The put read its key only if the snapshot showed something to keep.

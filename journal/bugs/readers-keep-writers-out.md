@@ -2,6 +2,8 @@
 
 Reports: X12. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** Eighty sessions of one identity took overlapping turns that read a whole share, each at the oldest rank. The share's writer had no commit in 15 s.
 
 **Cause.** A rank is the process's own word, so each new turn went ahead of the waiting writer. The ration of readers' turns went by session.

@@ -2,6 +2,8 @@
 
 Reports: H1. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of the host.
+
 **How it showed.** A move was left open, as its newcomer had died. The three voters were given empty folders in turn, each after the one before had answered 200. Each answered at once, and the group was lost.
 
 **Cause.** `LocalReplicas.isCaughtUp` left out every group that was moving. That was meant for the newcomer, but it also excused the voters. It also judged by whatever copy of the directory the server had.

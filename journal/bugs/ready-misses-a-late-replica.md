@@ -2,6 +2,8 @@
 
 Reports: K45. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** In the simulation, all messages to one server were made later and later. It still said that it was ready while it lacked what had been committed 7 s before.
 
 **Cause.** A replica compared what it had applied with what it had heard to be committed, and that news came by the same slow way.

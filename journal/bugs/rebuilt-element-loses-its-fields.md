@@ -2,6 +2,8 @@
 
 Reports: K26. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** From reading, and then in tests: an old program's edit dropped fields that it did not know, without a word.
 
 **Cause.** A changed element cannot be told from a new one, and `update` replaced each field whole.

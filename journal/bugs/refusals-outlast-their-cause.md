@@ -2,6 +2,8 @@
 
 Reports: K34. Harm: broken promise. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** Half a second after a group was back, most of a burst of 100 calls was refused as `OVERLOADED`. The same burst only waited before the outage. Callers that try again can be refused for 26 s.
 
 **Cause.** For up to 6.5 s after an outage a client refused any call that had waited 120 ms in a line, however quickly the line moved. It also stopped after 2 s without a refusal, even if it had made no call in them.

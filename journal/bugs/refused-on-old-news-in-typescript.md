@@ -2,6 +2,8 @@
 
 Reports: K21. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A call just after a pause was refused for a share that had been lost before the pause.
 
 **Cause.** A run that met an unavailable share was refused without a look at `Waking`.

@@ -2,6 +2,8 @@
 
 Reports: C12. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** A live query on a pool that was full for 100 ms showed the old value until another commit came.
 
 **Cause.** Only the next news tried the executor again.

@@ -2,6 +2,8 @@
 
 Reports: S11. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** The table under "Upgrading" gave backups the version 1 in both 0.2.0 and 0.3.0, but the code wrote version 2, which 0.2.0 refuses. Both builds printed "Hawser 0.2.0", so an operator could not tell which row applied.
 
 **Cause.** Nothing held the table to the code, and the project's version was to be raised only at the release.

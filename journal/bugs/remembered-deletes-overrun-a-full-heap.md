@@ -2,6 +2,8 @@
 
 Reports: X8 K29. Harm: crash. State: fixed.
 
+**Found by** the reviewer of security, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** Each commit deleted 2,000 objects with long keys, and put as many under new keys. The server said that it was full, took every commit all the same, and died after 23 s.
 
 **Cause.** A full cluster takes commits that do not grow the objects, but each delete is remembered with its key for 60 s.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: security. State: fixed.
 
+**Found by** a reviewer of the fixes for security.
+
 **How it showed.** 3,700 sessions of a token without rights renewed it without pause. On a busy machine with JDK 17, an admin's welcome then took 3.5 to 4.3 s. A gateway gives a hello up after 5 s, though that was not seen.
 
 **Cause.** Hellos and renewals waited in one queue. A hello costs its sender a TLS handshake, but a renewal costs nothing, so sessions could keep the queue nearly full.

@@ -2,6 +2,8 @@
 
 Reports: K27. Harm: lost data. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** The guide said to call `delete` again after a timeout. If the first call had worked, and somebody had created the name anew, the second deleted the new share.
 
 **Cause.** Each call looked the name up afresh.

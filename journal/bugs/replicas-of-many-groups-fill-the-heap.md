@@ -2,6 +2,8 @@
 
 Reports: L9 H2. Harm: crash. State: fixed.
 
+**Found by** the tester of load, and by the reviewer of the host.
+
 **How it showed.** A server with 64 groups and next to no data died after a gigabyte of overwrites. `hawser grow --groups 256` killed three servers of 512 MB within 2 s, and again at every start.
 
 **Cause.** Each replica set aside 2.5 MB, and kept up to 32 MB of log and at least 8 MB of feed, however many there were.

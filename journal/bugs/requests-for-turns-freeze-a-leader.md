@@ -2,6 +2,8 @@
 
 Reports: X13 K39. Harm: security. State: fixed.
 
+**Found by** the reviewer of security, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A writer queued a turn on 100,000 keys behind another, took 3,000 turns on a range, and ended the first. The group stood still for over 20 s.
 
 **Cause.** The effort of comparing a ticket with the others was checked only when it joined. Each of its claims is compared with every holder of a range. A limit for each search did not end that, as many tickets below it add up.

@@ -2,6 +2,8 @@
 
 Reports: X5. Harm: security. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** 61,000 resolves of one origin, with births in no order that all passed the blocks' filters, gave writers in all groups gaps of 2.2 s, and growing.
 
 **Cause.** Each search decoded every block of the origin.

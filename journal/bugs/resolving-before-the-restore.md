@@ -2,6 +2,8 @@
 
 Reports: S7. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the store.
+
 **How it showed.** A cluster made with `--for-restore` resolved an id as `NothingWritten`. After the restore its write was there.
 
 **Cause.** Ids were fenced whatever the phase, and the start time that tells old ids from new ones was still 0.

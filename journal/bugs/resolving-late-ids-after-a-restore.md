@@ -2,6 +2,8 @@
 
 Reports: V7. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of views.
+
 **How it showed.** An id from twelve hours after the backup was called "born in this cluster's future".
 
 **Cause.** The new cluster's time began only two hours above the backup's.

@@ -2,6 +2,8 @@
 
 Reports: C19. Harm: hang. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** It made about a million calls of `resolve` in a few seconds.
 
 **Cause.** `resolve` answered `Unknown` at once while the flag was set.

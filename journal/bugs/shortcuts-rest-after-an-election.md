@@ -2,6 +2,8 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
+**Found by** the author of ae2f6d68, while working on other fixes.
+
 **How it showed.** Two seconds after a leader had lost power, some writers of a hot key still went by way of their own gateways.
 
 **Cause.** It came with [eras](copies-go-on-with-a-lost-history.md). A shortcut that brings a new era before the main session does is given up, and its address was then rested for 2 to 4 s, as if it had failed.

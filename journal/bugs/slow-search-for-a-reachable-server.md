@@ -2,6 +2,8 @@
 
 Reports: K9 P9. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
+
 **How it showed.** Twenty gateways were cut from the stores. A process that could reach the stores made its first commit after 844 s.
 
 **Cause.** It asked one address at a time, at gaps that grew to a minute, and the stores came last. There were two more cases. A process without shares never asked at all. One whose gateways had all fallen silent waited 1.5 s for each in turn.

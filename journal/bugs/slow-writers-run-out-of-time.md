@@ -2,6 +2,8 @@
 
 Reports: K32. Harm: broken promise. State: no bug.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A body of 3 s that loses on a busy object is refused as `TOO_SLOW`, where 0.2.0 committed it. 24 distant writers need 14 s for a round, which is more than the default deadline.
 
 **Cause.** A turn lasts a second unless the transaction says that it is long, and slow writers share a third of an object's time.

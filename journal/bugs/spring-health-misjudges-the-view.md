@@ -2,6 +2,8 @@
 
 Reports: V5 V6. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of views.
+
 **How it showed.** The component was up for 15 s of a stalled view. When a group was lost, it went down for a moment on every instance.
 
 **Cause.** The age counted only while `DEGRADED`, and its limit of 2 s was no longer than the stall before a share is set aside.

@@ -2,6 +2,8 @@
 
 Reports: H6. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the host.
+
 **How it showed.** A server that still held replicas was restarted without the role `store`. All seemed well, and the next restart stopped every group. A replica that had stopped after a force was not reported either.
 
 **Cause.** `status` had no problem for a server that answers but runs no replica, or only a stopped one. A server without the role counted as caught up.

@@ -2,6 +2,8 @@
 
 Reports: L5. Harm: crash. State: fixed.
 
+**Found by** the tester of load.
+
 **How it showed.** A gateway shared its core with three busy threads. Its tails had a budget of 16 MB, grew to 169 MB, and ended it.
 
 **Cause.** The hub folds 32 changes for each pass of its loop, and a pass takes in any amount of feed.

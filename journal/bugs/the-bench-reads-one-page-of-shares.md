@@ -2,6 +2,8 @@
 
 Reports: none. Harm: crash. State: fixed.
 
+**Found by** the author of f9281dcf, while working on other fixes.
+
 **How it showed.** From reading. With over 50,000 shares, `hawser bench` would not find the groups of the rest, and would stop.
 
 **Cause.** The admin command `shares` now answers in pages, and `Placement` asked once.

@@ -2,6 +2,8 @@
 
 Reports: T4. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the TypeScript client.
+
 **How it showed.** The link broke between a move's verdict and its frame. The log said "Durable and visible", and the container went back to its old slot.
 
 **Cause.** The console ignored `outcome.visible`, and took the answer of `resolve` for visible too.

@@ -2,6 +2,8 @@
 
 Reports: K46. Harm: hang. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A group was forced to go on from empty disks, and began again in term 1. At a later cold start a stand-in took the directory's floor, backed no log, and the group needed another force.
 
 **Cause.** The floor was a position in the history that had been given up, and the new history could stay below it for ever.

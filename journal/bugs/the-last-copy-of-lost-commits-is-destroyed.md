@@ -2,6 +2,8 @@
 
 Reports: R4. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication.
+
 **How it showed.** A server came back to a group that had been forced without it, cut 20 commits from its log, and followed. Another discarded the only true replicas on the word of a directory that had been rolled back.
 
 **Cause.** A restart forgot how far the log was committed. And any directory with a higher version could make a server discard a replica.

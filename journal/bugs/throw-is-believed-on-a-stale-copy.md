@@ -2,6 +2,8 @@
 
 Reports: C6. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** After another process's put had been confirmed, `require` threw, and a short `take` was aborted as `NOTHING_CHANGED`.
 
 **Cause.** Both ended the call without the cluster.

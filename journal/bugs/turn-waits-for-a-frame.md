@@ -2,6 +2,8 @@
 
 Reports: K22 K23. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** In seeds 330754 and 400862 of 022522e1, a turn waited for the next beat, while the rest of its queue passed it.
 
 **Cause.** In the first, the hub had copied a share again, and woke no session when it was back. In the second, a doubt held the view back at the grant, and nothing asked for another frame.

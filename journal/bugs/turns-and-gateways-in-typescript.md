@@ -2,6 +2,8 @@
 
 Reports: K43. Harm: broken promise. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** From reading. A turn that met a doubt went to the back of the queue, and quick calls waited in their process behind a slow one. A body of 10 s cost the session, and with it the turn, however long a turn the operator allowed.
 
 **Cause.** A wait for a doubt dropped the rank. A slow call held its process's line. A body blocks the only thread, so no probe is sent.

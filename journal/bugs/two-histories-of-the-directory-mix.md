@@ -2,6 +2,8 @@
 
 Reports: R5 K4. Harm: lost data. State: fixed.
 
+**Found by** the reviewer of replication, and by the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A gateway was off while group 0 was forced to go on without the share `public`. The next share, `payroll`, got the same id. Through that gateway, `public` then read and wrote the objects of `payroll`.
 The same happened after former voters had revived the directory, with no force at all.
 

@@ -2,6 +2,8 @@
 
 Reports: K12. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A call whose verdict was lost, and whose share was then deleted, ended as unknown at once.
 
 **Cause.** No gateway takes another copy of such an attempt, and the call gave up.

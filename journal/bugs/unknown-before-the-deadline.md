@@ -2,6 +2,8 @@
 
 Reports: K12. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A commit's answer was lost, and its share was deleted. The call ended as unknown after 1.5 s of 10.
 
 **Cause.** No gateway takes another copy of such an attempt, and the call gave up.

@@ -2,6 +2,8 @@
 
 Reports: C7 L3. Harm: crash. State: fixed.
 
+**Found by** the reviewer of the Java client, and by the tester of load.
+
 **How it showed.** A process that read one large object again and again through a narrower record ran out of memory, though it kept nothing.
 
 **Cause.** Each read copied the object into a table, which dropped dead entries only when it filled.

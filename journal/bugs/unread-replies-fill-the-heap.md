@@ -2,6 +2,8 @@
 
 Reports: X10. Harm: crash. State: fixed.
 
+**Found by** the reviewer of security.
+
 **How it showed.** Sessions without rights opened a share with a name of 20 MB, and never read the refusal that quoted it. Lists of shares can do the same.
 
 **Cause.** A name was quoted before it was checked, and queued replies were limited only for each link, at 512 MB.

@@ -2,6 +2,8 @@
 
 Reports: K10 P6. Harm: wrong answer. State: partly fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
+
 **How it showed.** One process took a container out of the yard. When that call had returned, another put it on a ship, whose group had a hot key. Of a console's 207 snapshots, 56 had a container in both places.
 
 **Cause.** Views are prefixes of the order of commit times, and two commits with nothing in common could get times against their order in real time. A hot group stamps up to 30 ms in the past, and headroom and clocks do the same on a smaller scale.

@@ -2,6 +2,8 @@
 
 Reports: C15 T10. Harm: wrong answer. State: fixed.
 
+**Found by** the reviewer of the Java client, and by the reviewer of the TypeScript client.
+
 **How it showed.** A program closed a share, emptied its table, and opened the share again. The table stayed empty.
 
 **Cause.** The watcher's last view still had the old copy, and it was given only the difference.

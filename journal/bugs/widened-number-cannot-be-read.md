@@ -2,6 +2,8 @@
 
 Reports: C16. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer of the Java client.
+
 **How it showed.** A new program copied a fee of 5, and the old one could not read it.
 
 **Cause.** Whole numbers and doubles took no stored decimal.

@@ -2,6 +2,8 @@
 
 Reports: K21. Harm: broken promise. State: fixed.
 
+**Found by** the reviewer who gathered what the project knew or had hinted at.
+
 **How it showed.** A process was paused while a share was unavailable. It woke long after the outage, and its call was refused.
 
 **Cause.** A run that met an unavailable share was refused without a look at the pause.
