@@ -480,6 +480,23 @@ class BackupTest {
     }
 
     @Test
+    void afterGoingBackToAnOlderBackupTheIdsOfTheReplacedClusterHaveExpired() throws IOException {
+        Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            TransactionId own = hawser.newTransactionId();
+            // A cluster that is one more restore away from that backup has a time that is so far ahead.
+            var replaced =
+                    new TransactionId(own.owner(), own.origin() + 1, own.birth() + Micros.of(Duration.ofDays(30)));
+
+            assertThat(hawser.resolve(replaced)).isInstanceOf(Resolution.Expired.class);
+            assertThat(hawser.resolve(own)).isInstanceOf(Resolution.NothingWritten.class);
+        }
+    }
+
+    @Test
     void aClusterThatHasSaidThatAnIdWroteNothingTakesNoBackup() throws IOException {
         Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
 

@@ -264,8 +264,7 @@ final class ServerCatalog implements Catalog {
                             () -> fenceOnceBorn(id, deadlineMicros, answer));
         } else {
             // The answer of the directory's leader brings the time, and without one this server cannot judge.
-            control.client()
-                    .fence(0, onceServing(answer, directory -> answer.fail(whyNotBorn(id, directory.layout()))));
+            control.client().fence(0, onceServing(answer, directory -> answerForUnborn(id, directory, answer)));
         }
     }
 
@@ -282,13 +281,21 @@ final class ServerCatalog implements Catalog {
         });
     }
 
-    /** A store that has not been heard since this server started may have run on for long while all the others were down. */
-    private Problem whyNotBorn(TxId id, Layout layout) {
-        boolean knowsTheTime = layout.members().stream()
+    /**
+     * A store that has not been heard since this server started may have run on for long while all the others were down. A restored
+     * cluster may replace one that was more restores away from its backup, and whose time was ahead for that reason.
+     */
+    private void answerForUnborn(TxId id, Directory directory, Answer<Integer> answer) {
+        boolean knowsTheTime = directory.layout().members().stream()
                 .allMatch(server -> !server.member().store() || control.paths().wasEverHeard(server.id()));
-        return knowsTheTime && id.birth() - clock.now() > TxId.BIRTH_SLACK_MICROS
-                ? new Problem(
-                        Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?")
-                : new Problem(Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id");
+        if (!knowsTheTime || id.birth() - clock.now() <= TxId.BIRTH_SLACK_MICROS) {
+            answer.fail(new Problem(
+                    Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id"));
+        } else if (directory.provenance().startTime() > 0) {
+            answer.accept(OF_A_REPLACED_CLUSTER);
+        } else {
+            answer.fail(new Problem(
+                    Problem.Code.INVALID, "the id was born in this cluster's future; is it from another cluster?"));
+        }
     }
 }

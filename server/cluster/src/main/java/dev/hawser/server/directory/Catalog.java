@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Confirmation} may ask for that in place of answering.
  */
 public interface Catalog extends Roster {
+    /** What {@link #fence} answers for an id that none of this cluster's groups can know. */
+    int OF_A_REPLACED_CLUSTER = 0;
+
     /** Returns the cluster's id, or 0 while this server has no copy of the directory. */
     long cluster();
 
@@ -91,7 +94,7 @@ public interface Catalog extends Roster {
 
     /**
      * Answers with a number of groups such that no later group will ever commit the id without one of them. It fails with {@code INVALID}
-     * if the id's birth lies in the future.
+     * if the id's birth lies in the future, except that a restored cluster then answers {@link #OF_A_REPLACED_CLUSTER}.
      */
     void fence(TxId id, Loop loop, Answer<Integer> answer);
 

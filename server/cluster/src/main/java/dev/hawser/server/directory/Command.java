@@ -456,9 +456,10 @@ public sealed interface Command extends Message {
     }
 
     /**
-     * Starts to move a share, unless it is no longer in the group that the move was planned from. The two groups' leaders then carry
-     * the move out. Moving a share to its own group calls off the move that is under way.
+     * Starts to move a share. The two groups' leaders then carry the move out. Moving a share to its own group calls off the move that
+     * is under way.
      *
+     * @param from where the share was when the move was planned. The balancer's plan lapses if it has left, and an operator's order holds.
      * @param byLoad whether the balancer planned it. It may have been on its way while an operator turned balancing off.
      */
     record MoveShare(int share, int from, int to, boolean byLoad) implements Command {
@@ -474,15 +475,18 @@ public sealed interface Command extends Message {
             if (entry == null || entry.deleting()) {
                 throw new Refusal(Problem.Code.NO_SUCH_SHARE, "the share has been deleted");
             }
-            if (entry.group() != from || entry.movingTo() == to || (from == to && !entry.isMoving())) {
+            boolean stays = entry.group() == to;
+            Refusal.unless(
+                    byLoad || entry.movingTo() != to || !entry.callingOff(),
+                    "the move of '%s' to group %d is being called off; order it again when that has ended",
+                    entry.name(),
+                    to);
+            if ((byLoad && entry.group() != from) || entry.movingTo() == to || (stays && !entry.isMoving())) {
                 return state;
             }
             Refusal.unless(
-                    from == to || !entry.isMoving(),
-                    "'%s' is still moving to group %d",
-                    entry.name(),
-                    entry.movingTo());
-            ShareEntry next = from == to ? entry.moving(entry.movingTo(), true) : entry.moving(to, false);
+                    stays || !entry.isMoving(), "'%s' is still moving to group %d", entry.name(), entry.movingTo());
+            ShareEntry next = stays ? entry.moving(entry.movingTo(), true) : entry.moving(to, false);
             return state.with(directory.with(directory.shares().with(next)));
         }
 

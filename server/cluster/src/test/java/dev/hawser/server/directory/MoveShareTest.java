@@ -1,13 +1,14 @@
 package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class MoveShareTest {
-    private final Founding founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 2);
+    private final Founding founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 3);
     private final DirectoryState created = new Command.CreateShares(List.of("yard"), List.of())
             .applyTo(new DirectoryState(Directory.founded(founding), 0));
 
@@ -21,8 +22,37 @@ class MoveShareTest {
         assertThat(begins(off, false)).isTrue();
     }
 
+    @Test
+    void anOperatorsOrderHoldsThoughAnEarlierMoveHasEndedSinceItWasRead() {
+        DirectoryState arrived =
+                new Command.EndMove(1, 1, 2).applyTo(new Command.MoveShare(1, 1, 2, false).applyTo(created));
+        DirectoryState balanced = new Command.SetBalancing(true).applyTo(arrived);
+
+        assertThat(entry(new Command.MoveShare(1, 1, 3, false).applyTo(balanced))
+                        .movingTo())
+                .isEqualTo(3);
+        assertThat(entry(new Command.MoveShare(1, 1, 1, false).applyTo(balanced))
+                        .movingTo())
+                .isEqualTo(1);
+        assertThat(new Command.MoveShare(1, 1, 2, false).applyTo(balanced)).isSameAs(balanced);
+        assertThat(new Command.MoveShare(1, 1, 3, true).applyTo(balanced)).isSameAs(balanced);
+    }
+
+    @Test
+    void aMoveThatIsBeingCalledOffIsNotTakenForTheOneThatIsOrdered() {
+        var move = new Command.MoveShare(1, 1, 2, false);
+        DirectoryState callingOff = new Command.MoveShare(1, 1, 1, false).applyTo(move.applyTo(created));
+
+        assertThatThrownBy(() -> move.applyTo(callingOff))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("called off");
+    }
+
+    private static ShareEntry entry(DirectoryState state) {
+        return Objects.requireNonNull(state.directory().shares().get(1));
+    }
+
     private static boolean begins(DirectoryState state, boolean byLoad) {
-        DirectoryState next = new Command.MoveShare(1, 1, 2, byLoad).applyTo(state);
-        return Objects.requireNonNull(next.directory().shares().get(1)).isMoving();
+        return entry(new Command.MoveShare(1, 1, 2, byLoad).applyTo(state)).isMoving();
     }
 }

@@ -132,7 +132,8 @@ public final class Resolver {
         }
 
         void onFencedInDirectory(int groupCount) {
-            findings = new Findings(groupCount, id.birth() < catalog.startTime());
+            boolean predatesCluster = groupCount == Catalog.OF_A_REPLACED_CLUSTER || id.birth() < catalog.startTime();
+            findings = new Findings(groupCount, predatesCluster);
             startedAtMicros = routes.loop().nowMicros();
             waiting.add(this);
             pursueMore();
