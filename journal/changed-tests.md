@@ -33,6 +33,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
+| `object-vectors.test.ts`, the vector "negative zero" | TypeScript must give its bytes when it writes over that value, since it [now writes 0 elsewhere](bugs/a-negative-zero-in-typescript.md). | Not yet read by a second person. |
 | `RaftTest.aCandidateLearnsTheTermOfAVoterThatRefusesItsPoll` | Both running replicas get the order to force. | That is what `force-rejoin` does. With the remedy taken out, the test still fails. |
 | `RaftTest.aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand` | The same. | The same demand. It was not run without its remedy. |
 | `RaftTest`'s hand-made disks | They have a log beside the checkpoint. | A checkpoint alone now counts as damage, which has its own test. |

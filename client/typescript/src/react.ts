@@ -116,7 +116,7 @@ export function useLiveQuery<T>(
   dependencies: DependencyList,
 ): T | undefined {
   const live = useMemo(() => new LiveQuery(query), [hawser, ...dependencies]);
-  const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
+  const subscribe = useCallback((onChange: () => void) => hawser.watchResults(onChange), [hawser]);
   const read = () => live.resultIn(hawser.snapshot()).value;
   return useSyncExternalStore(subscribe, read, read);
 }

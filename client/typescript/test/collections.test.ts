@@ -173,6 +173,33 @@ test('an update is checked by the leader, or here if the transaction has written
   expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'lifted' });
 });
 
+test('a guard for null holds for a null that Java has stored', async () => {
+  const { hawser, share } = await start('stored-nulls');
+  const boxes = share.map<{ status: string; seals: unknown }>('boxes');
+  await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', seals: new Opaque(Uint8Array.of(0)) }));
+  const lift = (tx: Transaction) => boxes.update(tx, 'a', { set: { status: 'lifted' }, onlyIf: { seals: null } });
+
+  await hawser.transact((tx) => (lift(tx), lift(tx)));
+
+  expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'lifted', seals: null });
+});
+
+test('a zero that arithmetic has made negative is a zero like any other, and one that Java has stored is kept', async () => {
+  const { hawser, share } = await start('zeros');
+  const boxes = share.map<{ kg: unknown; note?: string }>('boxes');
+  const javas = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));
+  await hawser.transact((tx) => (boxes.put(tx, 'a', { kg: Math.round(-0.3) }), boxes.put(tx, 'b', { kg: javas })));
+
+  for (const key of ['a', 'b']) {
+    await hawser.transact((tx) => boxes.update(tx, key, { set: { note: 'weighed' }, onlyIf: { kg: 0 } }));
+    await hawser.transact((tx) => boxes.update(tx, key, { set: { note: 'again' }, onlyIf: { kg: -0 } }));
+    await hawser.transact((tx) => boxes.put(tx, key, boxes.require(tx, key)));
+    await hawser.transact((tx) => boxes.put(tx, key, { ...boxes.require(tx, key), note: 'edited' }));
+  }
+
+  expect(boxes.values(hawser.snapshot()).map(({ kg }) => kg)).toEqual([0, -0]);
+});
+
 test('a bounded counter admits exactly as many adds as fit, and none has to run again', async () => {
   const { hawser, share } = await start('counters');
   const busy = share.counter('busy').bounded(0, 9);

@@ -36,6 +36,22 @@ test('a listener is told when a doubt takes its result away, though no value has
   expect(heard).toEqual(['box', 'InDoubtError', 'box']);
 });
 
+test('a query runs again when a share that it read is closed, though nothing else changes', async () => {
+  const { gateway, hawser, shares, yard } = await ScriptedGateway.start();
+  await gateway.entry(YARD, 150, putSlot('a', 'box'));
+  await gateway.endFrame(200);
+  const heard: unknown[] = [];
+  hawser.liveQuery(
+    orErrorName((now) => yard.get(now, 'a')),
+    (box) => heard.push(box),
+  );
+
+  shares[0]!.close();
+  await gateway.endFrame(300);
+
+  expect(heard).toEqual(['box', 'ShareNotOpenError']);
+});
+
 test('a listener that is given alone is told so with undefined', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
   const heard: unknown[] = [];

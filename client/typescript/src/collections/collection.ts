@@ -6,6 +6,7 @@ import type { Transaction } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
 import {
+  matchesOnlyAsRead,
   decodeAt,
   difference,
   encodeObject,
@@ -108,7 +109,10 @@ export abstract class SharedCollection {
     // Expecting no plain value keeps the fields from being merged into one.
     const fields = encodePatch(onlyIf, withoutPlainValue());
     const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
-    if (writer.writesTo(key).length === 0) {
+    if (matchesOnlyAsRead(writer.peek(key), fields)) {
+      // The leader compares bytes, so the key is read in place of a guard.
+      writer.get(key);
+    } else if (writer.writesTo(key).length === 0) {
       writer.guard({ kind: 'matches', key, fields });
     } else if (!matches(writer.get(key), fields)) {
       // The leader would check the guard before this transaction's earlier writes, so it was checked here. That rests

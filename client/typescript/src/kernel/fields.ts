@@ -29,10 +29,16 @@ export function patched(object: Uint8Array | undefined, patch: Uint8Array): Uint
   return writeFields(fields);
 }
 
+const STORED_NULL = Uint8Array.of(0);
+
+/** An empty value is expected of a field that is missing or null. */
 export function matches(object: Uint8Array | undefined, expected: Uint8Array): boolean {
   if (!object) return false;
   const fields = readFields(object);
-  return [...readFields(expected)].every(([name, value]) => sameBytes(fields.get(name) ?? NO_BYTES, value));
+  return [...readFields(expected)].every(([name, value]) => {
+    const actual = fields.get(name) ?? NO_BYTES;
+    return sameBytes(actual, value) || (value.length === 0 && sameBytes(actual, STORED_NULL));
+  });
 }
 
 export function countIn(object: Uint8Array | undefined): bigint {

@@ -1,5 +1,5 @@
 import { MappingError } from '../errors.js';
-import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
+import { type Fields, matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
 import { decodeValue, encodeAlone, encodeOver, fieldsIn, isNull, isRecord, recordOf } from './values.js';
@@ -43,6 +43,16 @@ export function encodePatch(record: object, start: Fields = new Map(), stored?: 
     start.set(name, isNull(value) ? NO_BYTES : encodeOver(value, fields.get(name)));
   }
   return writeFields(start);
+}
+
+/** Tells whether the object is read as a guard expects it, though it is stored in another form, as Java's negative zero is. */
+export function matchesOnlyAsRead(object: Uint8Array | undefined, expected: Uint8Array): boolean {
+  if (!object || matches(object, expected)) return false;
+  try {
+    return matches(encodeReplacement(decodeObject(object)), expected);
+  } catch {
+    return false;
+  }
 }
 
 /** Starts a patch that removes any plain value, or the fields of a guard that expects none. */

@@ -36,6 +36,9 @@ export const TYPE_FIELD = '$type';
 const origins = new WeakMap<object, Fields>();
 const KEPT_TAGS: readonly unknown[] = [Tag.null, Tag.record, Tag.list, Tag.set, Tag.map];
 
+/** Java can store it, and it stays for as long as a field is given the same. */
+const isNegativeZero = (stored: Uint8Array): boolean => stored[0] === Tag.float && Object.is(decodeValue(stored), -0);
+
 /** Tells a record that came from this library from one that the application built. A copy counts as built. */
 export const wasRead = (record: object): boolean => origins.has(record);
 
@@ -63,14 +66,17 @@ function encodeRecord(record: Record<string, unknown>, encodePart: PartEncoder):
     const name = keyOfText(text);
     const stored = origin?.get(name);
     if (!isNull(value) || stored?.[0] === Tag.null)
-      fields.set(name, encodePart(value, isEdit(value) ? stored : undefined));
+      fields.set(name, encodePart(value, isEdit(value) || Object.is(value, -0) ? stored : undefined));
   }
   return writeFields(fields);
 }
 
 function decodeRecord(fields: Fields): Record<string, unknown> {
   const record = Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
-  origins.set(record, new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]))));
+  origins.set(
+    record,
+    new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]) || isNegativeZero(value))),
+  );
   return record;
 }
 
@@ -98,6 +104,7 @@ export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(
  * could lose a field, this throws.
  */
 export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
+  if (Object.is(value, -0) && stored && isNegativeZero(stored)) return stored;
   if (value instanceof Map && stored?.[0] === Tag.map) {
     const before = new Map(new Reader(stored.subarray(1)).all((pair) => [pair.key(), pair.bytes()]));
     const rows = [...value].map(([key, item]) => {
@@ -249,8 +256,9 @@ function writeValue(out: Writer, value: unknown, encodePart: PartEncoder): Write
   throw new TypeError(`A ${value.constructor.name} cannot be shared. Use plain objects, arrays, sets and maps.`);
 }
 
+/** Arithmetic on whole numbers can give a negative zero, so that is written as zero. Java could not read it as an `int`. */
 function writeNumber(out: Writer, value: number): Writer {
-  if (Number.isSafeInteger(value) && !Object.is(value, -0)) return out.byte(Tag.integer).signed(BigInt(value));
+  if (Number.isSafeInteger(value)) return out.byte(Tag.integer).signed(BigInt(value));
   return Number.isNaN(value) ? out.byte(Tag.float).i64(CANONICAL_NAN) : out.byte(Tag.float).float(value);
 }
 

@@ -8,6 +8,7 @@ import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping of one Java type. Immutable once built. */
@@ -41,6 +42,9 @@ interface Codec {
     default boolean hides(Slice stored) {
         return false;
     }
+
+    /** Tells the visitor of each enum constant in the stored value, at any depth, apart from a map's keys. */
+    default void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {}
 
     /** Returns false for an enum constant that this version lacks. */
     default boolean knows(Slice value) {

@@ -4,6 +4,7 @@ import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,13 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
     boolean isAlwaysStored() {
         return !property.nullable()
                 && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
+    }
+
+    /** Returns whether the value is not null, and may be what a missing field is read as. */
+    boolean mayBeDefault(@Nullable Object value) {
+        byte[] encoded = codec.encodeNullable(value);
+        return !Tag.NULL.marks(Slice.of(encoded))
+                && (property.hasDefault() || Arrays.equals(encoded, codec.encodeNullable(codec.whenMissing())));
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

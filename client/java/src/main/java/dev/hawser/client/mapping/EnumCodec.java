@@ -3,14 +3,17 @@ package dev.hawser.client.mapping;
 import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,38 @@ final class EnumCodec implements Codec {
         }
     }
 
+    /** Refuses an edit that drops an unknown constant and adds its enum's stand-in, which may be that constant in another place. */
+    static void requireNoneMoved(RecordCodec record, Slice before, Slice after) {
+        Map<Class<?>, Integer> unknownsDropped = new HashMap<>();
+        Map<Class<?>, Integer> standInsAdded = new LinkedHashMap<>();
+        try {
+            record.forEachConstantIn(before, (codec, name) -> codec.count(name, 1, unknownsDropped, standInsAdded));
+            if (!unknownsDropped.isEmpty()) {
+                record.forEachConstantIn(after, (codec, name) -> codec.count(name, -1, unknownsDropped, standInsAdded));
+            }
+        } catch (MalformedException damaged) {
+            // Writing over a value that cannot be read is the only way to repair it.
+            return;
+        }
+        standInsAdded.forEach((type, added) -> {
+            if (added > 0 && unknownsDropped.getOrDefault(type, 0) > 0) {
+                throw new MappingException("This edit drops a constant of " + type.getSimpleName()
+                        + " that this version does not know, and adds " + STAND_IN
+                        + ". If it moves that constant, the constant "
+                        + "would be lost. If not, drop the one in one put, and add the other in a second.");
+            }
+        });
+    }
+
+    private void count(
+            Slice name, int sign, Map<Class<?>, Integer> unknownsDropped, Map<Class<?>, Integer> standInsAdded) {
+        if (!knows(name)) {
+            unknownsDropped.merge(type, sign, Integer::sum);
+        } else if (Values.toString(name).equals(STAND_IN)) {
+            standInsAdded.merge(type, -sign, Integer::sum);
+        }
+    }
+
     private MappingException ambiguousStandIn() {
         return new MappingException("This " + type.getSimpleName() + "." + STAND_IN
                 + " may stand for a constant that this version does not know, which would be lost. Move such a "
@@ -95,6 +130,13 @@ final class EnumCodec implements Codec {
     @Override
     public boolean knows(Slice value) {
         return Tag.NULL.marks(value) || byName.containsKey(Values.toString(value));
+    }
+
+    @Override
+    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        if (Tag.STRING.marks(stored)) {
+            visitor.accept(this, stored);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.hawser.client.mapping;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping of a type whose values are stored as fields: a record, or a sealed interface with a choice of records. */
@@ -37,6 +38,14 @@ interface FieldsCodec extends Codec {
         Slice fields = Tag.RECORD.payload(stored);
         RecordCodec record = recordIn(fields);
         return record != null && record.hidesIn(fields);
+    }
+
+    @Override
+    default void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        RecordCodec record = Tag.RECORD.marks(stored) ? recordIn(Tag.RECORD.payload(stored)) : null;
+        if (record != null) {
+            record.forEachConstantIn(Tag.RECORD.payload(stored), visitor);
+        }
     }
 
     @Override

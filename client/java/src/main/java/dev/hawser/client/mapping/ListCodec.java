@@ -1,15 +1,18 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a list's elements in order. */
@@ -41,6 +44,13 @@ record ListCodec(Codec element) implements ContainerCodec {
     }
 
     @Override
+    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        if (Tag.LIST.marks(stored)) {
+            Values.toParts(Tag.LIST, stored).forEach(part -> element.forEachConstant(part, visitor));
+        }
+    }
+
+    @Override
     public boolean mayKeep(@Nullable Object value) {
         return value != null
                 && (element instanceof EnumCodec || ((List<?>) value).stream().anyMatch(element::mayKeep));
@@ -63,6 +73,7 @@ record ListCodec(Codec element) implements ContainerCodec {
         }
         List<byte[]> parts = new ArrayList<>();
         List<@Nullable Object> added = new ArrayList<>();
+        requireNoChoice((List<?>) value, storedByValue);
         for (Object item : (List<?>) value) {
             Deque<Slice> equal = storedByValue.get(item);
             Slice match = equal == null ? null : equal.poll();
@@ -73,5 +84,25 @@ record ListCodec(Codec element) implements ContainerCodec {
         }
         ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.LIST, stored), parts, added);
         return Values.ofParts(Tag.LIST, parts);
+    }
+
+    /** Stored elements that differ only in hidden parts are read as equal. If some of them are to stay, nothing says which. */
+    private void requireNoChoice(List<?> items, Map<@Nullable Object, Deque<Slice>> storedByValue) {
+        Map<@Nullable Object, Integer> counts = new HashMap<>();
+        items.forEach(item -> counts.merge(item, 1, Integer::sum));
+        for (Object item : items) {
+            Deque<Slice> equal = storedByValue.get(item);
+            if (equal != null
+                    && element.mayKeep(item)
+                    && counts.getOrDefault(item, 0) < equal.size()
+                    && equal.stream()
+                            .anyMatch(other -> !Arrays.equals(Values.copy(other), Values.copy(equal.element())))) {
+                throw new MappingException(
+                        "This edit of a nested list drops some of the elements that this version reads as "
+                                + item
+                                + ". They differ in what it does not know, so it could drop the wrong one. Keep such "
+                                + "elements in a SharedList, or edit them with a newer version.");
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a map's entries in the order of their keys' bytes. An entry under an unknown enum constant is hidden, and kept. */
@@ -51,6 +52,13 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
             }
         }
         return false;
+    }
+
+    @Override
+    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        if (Tag.MAP.marks(stored)) {
+            Values.toPairs(Tag.MAP, stored).values().forEach(value -> values.forEachConstant(Slice.of(value), visitor));
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores an optional as its content or null, so that a field may change between optional and nullable. */
@@ -24,6 +25,11 @@ record OptionalCodec(Codec content) implements Codec {
     @Override
     public boolean hides(Slice stored) {
         return content.hides(stored);
+    }
+
+    @Override
+    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        content.forEachConstant(stored, visitor);
     }
 
     @Override

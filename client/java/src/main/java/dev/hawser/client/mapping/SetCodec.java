@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a set's elements in the order of their bytes. An enum constant that this version lacks is hidden, and kept. */
@@ -45,11 +46,21 @@ record SetCodec(Codec element) implements ContainerCodec {
     }
 
     @Override
+    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+        if (Tag.SET.marks(stored)) {
+            Values.toParts(Tag.SET, stored).forEach(part -> element.forEachConstant(part, visitor));
+        }
+    }
+
+    @Override
     public boolean mayKeep(@Nullable Object value) {
         return value != null && !(element instanceof ScalarCodec);
     }
 
-    /** An element that is still there keeps its stored form, and so does one that the application never saw. */
+    /**
+     * An element that is still there keeps its stored form, and so does one that the application never saw. A record that was read
+     * elsewhere brings its own hidden parts.
+     */
     @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         if (value == null) {
@@ -57,6 +68,9 @@ record SetCodec(Codec element) implements ContainerCodec {
         }
         Set<@Nullable Object> wanted = new HashSet<>((Set<?>) value);
         Set<@Nullable Object> added = new HashSet<>(wanted);
+        Set<byte[]> storedParts = sorted(
+                Values.toParts(Tag.SET, stored).stream().map(Values::copy).toList());
+        wanted.removeIf(item -> item != null && ReadRecords.wasRead(item) && !isAmong(item, storedParts));
         List<byte[]> parts = new ArrayList<>();
         for (Slice part : Values.toParts(Tag.SET, stored)) {
             if (!element.knows(part)) {
@@ -73,6 +87,12 @@ record SetCodec(Codec element) implements ContainerCodec {
         parts.addAll(element.encodeEach(added));
         ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.SET, stored), parts, added);
         return Values.ofParts(Tag.SET, sorted(parts));
+    }
+
+    /** A record that was read here may yet be written differently, as when it gains a field of this version. */
+    private boolean isAmong(Object record, Set<byte[]> parts) {
+        byte[] readFrom = ReadRecords.hiddenFrom(record);
+        return parts.contains(readFrom == null ? element.encode(record) : Tag.RECORD.with(readFrom));
     }
 
     private static Set<byte[]> sorted(Collection<byte[]> parts) {

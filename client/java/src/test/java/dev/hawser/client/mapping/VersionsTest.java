@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -247,6 +248,105 @@ class VersionsTest {
         assertThat(newer.get(statuses, KEY)).isEqualTo(NewStatus.QUARANTINED);
         mapper.overwrite(statuses, other, Lone.UNKNOWN);
         assertThat(mapper.get(statuses, other)).isEqualTo(Lone.UNKNOWN);
+    }
+
+    enum Place {
+        YARD,
+        CUSTOMS,
+        RAIL
+    }
+
+    enum OldPlace {
+        YARD,
+        UNKNOWN
+    }
+
+    record Trip(Place next, List<Place> later, Map<String, Place> named) {}
+
+    record OldTrip(OldPlace next, List<OldPlace> later, Map<String, OldPlace> named) {}
+
+    @Test
+    void anEditThatMayDropTheWrongUnknownConstantFromAListIsRefused() {
+        var stored = new Trip(Place.YARD, List.of(Place.CUSTOMS, Place.YARD, Place.RAIL), Map.of());
+
+        assertThatThrownBy(() ->
+                        edited(stored, trip -> withLater(trip, trip.later().subList(1, 3))))
+                .isInstanceOf(MappingException.class);
+        assertThat(edited(stored, trip -> withLater(trip, List.of(OldPlace.UNKNOWN, OldPlace.UNKNOWN)))
+                        .later())
+                .containsExactly(Place.CUSTOMS, Place.RAIL);
+        assertThat(edited(stored, trip -> withLater(trip, List.of(OldPlace.YARD)))
+                        .later())
+                .containsExactly(Place.YARD);
+    }
+
+    @Test
+    void anEditThatMayMoveAnUnknownConstantWithinItsObjectIsRefused() {
+        var inList = new Trip(Place.YARD, List.of(Place.RAIL), Map.of());
+        var inMap = new Trip(Place.YARD, List.of(), Map.of("a", Place.RAIL));
+
+        assertThatThrownBy(() -> edited(inList, trip -> new OldTrip(trip.later().get(0), List.of(), Map.of())))
+                .isInstanceOf(MappingException.class);
+        assertThatThrownBy(() ->
+                        edited(inMap, trip -> new OldTrip(trip.next(), List.of(), Map.of("b", OldPlace.UNKNOWN))))
+                .isInstanceOf(MappingException.class);
+        assertThatThrownBy(() -> ObjectMapper.of(OldTrip.class)
+                        .update(
+                                shareWith(ObjectMapper.of(Trip.class).encode(inList)),
+                                KEY,
+                                Update.set("next", OldPlace.UNKNOWN).andSet("later", List.of())))
+                .isInstanceOf(MappingException.class);
+    }
+
+    private static OldTrip withLater(OldTrip trip, List<OldPlace> later) {
+        return new OldTrip(trip.next(), later, trip.named());
+    }
+
+    private static Trip edited(Trip stored, UnaryOperator<OldTrip> edit) {
+        ObjectMapper<OldTrip> older = ObjectMapper.of(OldTrip.class);
+        ShareWriter trips = shareWith(ObjectMapper.of(Trip.class).encode(stored));
+        older.put(trips, KEY, edit.apply(Objects.requireNonNull(older.get(trips, KEY))));
+        return ObjectMapper.of(Trip.class).decode(Objects.requireNonNull(trips.peek(KEY)));
+    }
+
+    @Test
+    void anElementOfANestedSetThatWasReadElsewhereBringsItsOwnUnknownFields() {
+        record Calls(Set<NewStop> stops) {}
+        record OldCalls(Set<OldStop> stops) {}
+        ObjectMapper<Calls> newer = ObjectMapper.of(Calls.class);
+        ObjectMapper<OldCalls> older = ObjectMapper.of(OldCalls.class);
+        var source = new Calls(Set.of(new NewStop("Oslo", 1), new NewStop("Oslo", 2)));
+        ShareWriter calls = shareWith(newer.encode(source));
+        Key other = Key.of("other");
+        newer.put(calls, other, new Calls(Set.of(new NewStop("Oslo", 3))));
+
+        Set<OldStop> read = Objects.requireNonNull(older.get(calls, KEY)).stops();
+        older.put(calls, other, new OldCalls(read));
+        older.put(calls, KEY, new OldCalls(read));
+
+        assertThat(newer.get(calls, other)).isEqualTo(new Calls(Set.of(new NewStop("Oslo", 1))));
+        assertThat(newer.get(calls, KEY)).isEqualTo(source);
+    }
+
+    @Test
+    void aGuardHoldsForWhatAMissingFieldIsReadAs() {
+        byte[] object = ObjectMapper.of(OldStop.class).encode(new OldStop("Oslo"));
+        ShareWriter current = shareWith(object);
+        ShareWriter stale = shareWith(ObjectMapper.of(NewStop.class).encode(new NewStop("Oslo", 4)));
+        ShareWriter failing = shareWith(object);
+
+        ObjectMapper.of(NewStop.class)
+                .update(current, KEY, Update.set("berth", 1).onlyIf("berth", 0));
+        ObjectMapper.of(NewStop.class).update(stale, KEY, Update.set("berth", 1).onlyIf("berth", 0));
+        ObjectMapper.of(NewStop.class)
+                .update(failing, KEY, Update.set("berth", 1).onlyIf("berth", 0).onlyIf("port", "Riga"));
+
+        assertThat(current.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
+        assertThat(current.hasRead(KEY)).isTrue();
+        assertThat(stale.hasRead(KEY))
+                .as("a newer object makes it run again, and does not fail the guard")
+                .isTrue();
+        assertThat(failing.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));
     }
 
     @Test

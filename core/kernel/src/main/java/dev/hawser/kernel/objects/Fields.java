@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of an object, and of a patch to one: pairs of name and value, each with its length before it, in rising
- * order of name. Values are opaque. In a patch, an empty value removes the field; an object has no empty values.
+ * order of name. Values are opaque, except that a guard knows a null. In a patch, an empty value removes the field; an object has no empty values.
  */
 public final class Fields {
     /** The largest object that a transaction may write. */
     public static final int MAX_OBJECT_BYTES = 1 << 20;
 
     public static final byte[] NONE = new byte[0];
+
+    private static final byte[] NULL = {0};
 
     private Fields() {}
 
@@ -97,12 +99,13 @@ public final class Fields {
         merged.writeRaw(old.array, old.start, oldEnd - old.start);
     }
 
-    /** Tells whether the object has each of the expected values, an empty one standing for a missing field. */
+    /** Tells whether the object has each of the expected values, an empty one standing for a field that is missing or null. */
     public static boolean matches(byte[] object, byte[] expected) {
         var actual = FieldWalk.over(object);
         for (var field = FieldWalk.over(expected); field.present; field.advance()) {
             boolean same = actual.skipTo(field)
                     ? Arrays.equals(object, actual.valueStart, actual.end, expected, field.valueStart, field.end)
+                            || (!field.hasValue() && Arrays.equals(object, actual.valueStart, actual.end, NULL, 0, 1))
                     : !field.hasValue();
             if (!same) {
                 return false;

@@ -38,6 +38,12 @@ class FieldsTest {
     }
 
     @Test
+    void aStoredNullCountsAsAMissingField() {
+        assertThat(Fields.matches(fields("a", "\0"), fields("a", ""))).isTrue();
+        assertThat(Fields.matches(fields("b", "1"), fields("a", "\0"))).isFalse();
+    }
+
+    @Test
     void rejectsFieldsOutOfOrderAndObjectsWithEmptyValues() {
         assertThatThrownBy(() -> Fields.check(fields("b", "1", "a", "2"), true)).isInstanceOf(MalformedException.class);
         assertThatThrownBy(() -> Fields.check(fields("a", ""), false)).isInstanceOf(MalformedException.class);

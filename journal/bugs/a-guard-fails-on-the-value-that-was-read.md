@@ -1,0 +1,15 @@
+# A guard fails on the very value that was read
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** a tester of the clients.
+
+**How it showed.** Java had stored a list that was null. TypeScript read null, and its guard for null was aborted every time. The same held in Java for a guard for 0 on a new field, which an old object lacked.
+
+**Cause.** A leader compares bytes, and one value can be stored in two forms.
+
+**Fix.** To a guard, a stored null is a missing field. For any other form, the client judges the guard on its copy and reads the key in its place. Java also reads the key if its copy fails a guard for a field's default, so that a stale copy makes the body run again.
+
+**Cost.** Such an `update` can conflict. Replicas judge a guard for null differently, so a log from before this fix must not be replayed.
+
+**Test.** `FieldsTest.aStoredNullCountsAsAMissingField`, `VersionsTest.aGuardHoldsForWhatAMissingFieldIsReadAs`, and in `collections.test.ts`, "a guard for null holds for a null that Java has stored". All failed before the fix.
