@@ -104,3 +104,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | It passed 1,001 runs, and fails without its fix. A second person agrees that the old order raced. The new one alone would also accept bookmarks from the old session, so it now demands a new dial too. |
 | Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. The proposer has read it too, and seed 914 passes on it. One overload in those 5 s, as of cold processes, excuses all later ones, and the diary does not say so. |
 | `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | As strict, by a second person's reading. The old test was wrong to take for granted that a newcomer loses, which nothing promises. Only a commit is passed over, so an unknown outcome or a refusal still fails it, as do five commits. The deadline and the assertions are the same. |
+| `SlowLinkLimitsTest.anOpenWhoseDownloadIsLostFailsAtOnce…` | Its 2 MB are two objects, and not 2,000. A download of small objects is [no longer lost](bugs/open-on-a-link-that-breaks.md) with its link, and that open now succeeds. The timing and the demands are the same. | Not yet checked by a second person. |
+| The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | Not yet checked by a second person. |

@@ -1,6 +1,6 @@
 # An open on a link that breaks never succeeds, and outlasts its deadline
 
-Reports: K17. Harm: hang. State: partly fixed.
+Reports: K17. Harm: hang. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -12,15 +12,18 @@ Reports: K17. Harm: hang. State: partly fixed.
 A gateway that is short of memory [ends slow downloads](old-copies-pile-up.md) until it is their turn. At first that time counted too, and `BoundedMemoryTest` failed. Now a minute of it is excused.
 A gateway now leaves a share that is closed out of the frame under way, so the other shares go on as soon as the open has failed.
 
-Resuming a download was not tried. A fresh copy comes in the order of keys, so the process could keep the keys up to some `K` as of the frame's view, and ask for the changes to those and for all the rest. For that the view and the bookmarks must come ahead of a frame's parts,
-or the kept keys could be of a history that has since been lost. A catch-up that takes longer than the link lasts has the same limit.
+Downloads now resume ([design.md](../../docs/design.md#slow-links)), copies and catch-ups alike. The gateway makes the resume points, and the clients only keep them, so the reasoning is in one place.
+An open's deadline starts again whenever one of its shares has fewer keys left than ever, so an open that gets no further still ends.
+In TypeScript, bookmarks passed for a sign of life, and the pauses between dials grew as long as no frame ended. Both are mended.
 
-**Cost.** An open whose link breaks after its deadline's worth of time fails, where it used to start again.
+**Cost.** The clients' protocol has `Progress`, a hello with points and a fourth kind of part. A long frame grows by a point for each part, which is at most a sixteenth, and by one for each share. A process holds a part of a second copy for up to ten minutes.
+A share that has been downloading for 10 s keeps its deletes for ten minutes at that gateway, unless memory is short. A process is closed if the cluster loses something of which it had only a part of a download.
+A download still cannot end if, between two breaks, the link carries less than one object or than what changes meanwhile. It starts again if the deletes that it needs are forgotten, as at another gateway after a minute.
 
-**Test.** `SlowLinkLimitsTest.anOpenEndsThough…`, which is the first reproduction, `anOpenWhoseDownloadIsLost…` and `anOpenOfALostShareEnds…`, and two tests in `slow-link.test.ts`. All failed before the fix. `aShareThatIsAskedForAgainAndAgainOpens…` is expected to fail.
+**Test.** `SlowLinkLimitsTest.anOpenEndsThough…`, which is the first reproduction, `anOpenWhoseDownloadIsLost…` and `anOpenOfALostShareEnds…`, and two tests in `slow-link.test.ts`. All failed before the fix. So did `aShareThatIsAskedForAgainAndAgainOpens…`.
+`ResumedDownloadTest` compares every view with what was committed, while links break and gateways restart (`-Ddownload.seeds=N` runs more). `LostHistoryTest.aDownloadDoesNotGoOnFromWhatWasLost` fails without the bookmarks, or without the question to a former group.
+`resumed-download.test.ts` runs on a real server. Half the simulation's runs break links in mid-download (`BrokenDownloads`).
 
 **Review.** A second person broke the fix. A process that left a gateway on notice of a planned stop lost its download, and that time counted, so an open on a sound link failed. The time lost in up to three moves that a gateway asks for is now excused.
 `SlowLinkLimitsTest.anOpenOutlastsThePlannedStopOfItsGateway` and a test in `slow-link.test.ts` failed before.
 Leaving a closed share out of a frame held. Four processes on throttled links closed and opened a busy share 689 times, with cancelled opens and broken links, and none of 9,598 views was torn. By reading, neither client sends a close that can cross the answer to an open.
-
-**For users.** A download that is interrupted starts again, so on a link that breaks more often than a share takes to arrive, every open of it fails.

@@ -14,6 +14,7 @@ import { Outages } from './view/outages.js';
 import { Views } from './view/views.js';
 import { Listeners } from './watch/listeners.js';
 import type { TransactionId } from './wire/id.js';
+import type { ResumePoint } from './wire/resume-point.js';
 import type { Incoming, ToProcess } from './wire/to-process.js';
 import type { ShareIdentity } from './view/share-identity.js';
 
@@ -84,6 +85,10 @@ export class Engine implements ConnectionListener, ShortcutListener {
     return { view: this.views.receivedTime, shares: this.#resumedShares };
   }
 
+  resumePoints(roomBytes: number): ResumePoint[] {
+    return this.views.downloads.points(roomBytes);
+  }
+
   onMessage(message: ToProcess): void {
     if ('time' in message) this.ids.onLoggedTime(message.time);
     switch (message.kind) {
@@ -96,6 +101,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'framePart':
         this.openings.onDownloading();
         return this.#intake.onMainPart(message);
+      case 'progress':
+        return this.openings.onProgress(message);
       case 'frameEnd':
         this.openings.onDownloaded();
         return this.#intake.onMainFrameEnd(message);
@@ -172,6 +179,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   onTick(): void {
     if (this.connection.state === 'closed') this.#shortcuts.closeAll();
     this.requests.onTick();
+    this.views.downloads.forgetOld();
     this.openings.advance();
     this.calls.onTick();
     this.tickListeners.notify();

@@ -59,7 +59,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     holdings: held,
     heldShares: held,
     onMessage() {},
-    onMovingAsAsked() {},
+    resumePoints: () => [], onMovingAsAsked() {},
     onSessionLost() {},
     onHistoryLost() {},
     onTick() {},

@@ -34,6 +34,49 @@ test('the time of a download that is lost counts against the deadline', async ()
   expect(onFailure.mock.lastCall?.[0].message).toContain('The session was lost while the copy was arriving.');
 });
 
+test('a download goes on from its last resume point, and nothing of it is shown before its end', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.freshCopy(1, putSlot('a', 'kept'), putSlot('b', 'old'));
+  await gateway.progress(1, 2);
+  await gateway.netChange(1, putSlot('c', 'beyond the point'));
+  gateway.breakLink();
+  await gateway.welcome();
+  expect(gateway.sent('resumePoints')[0]?.points).toEqual([{ share: 1, position: Uint8Array.of(2) }]);
+
+  await gateway.resumedCopy(1, putSlot('b', 'new'), putSlot('d', 'new'));
+  expect(yard.get(hawser.snapshot(), 'a')).toBeUndefined();
+  await gateway.endFrame(200);
+
+  const slots = ['a', 'b', 'c', 'd'].map((slot) => yard.get(hawser.snapshot(), slot));
+  expect(slots).toEqual(['kept', 'new', undefined, 'new']);
+  gateway.breakLink();
+  await gateway.welcome();
+  expect(gateway.sent('resumePoints')).toEqual([]);
+});
+
+test.each([
+  { what: 'gets further each time goes on', keysPerTry: 1, fails: false },
+  { what: 'gets no further fails', keysPerTry: 0, fails: true },
+])('an open on a link that breaks and $what', async ({ keysPerTry, fails }) => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const onFailure = vi.fn();
+  hawser.open('crane').catch(onFailure);
+  await gateway.pulse();
+
+  for (let tries = 0; tries < 20; tries++) {
+    await gateway.opened(gateway.sent('open').at(-1)?.request ?? 0, 3);
+    await gateway.freshCopy(3, putSlot('a', 'x'));
+    await vi.advanceTimersByTimeAsync(1100);
+    await gateway.pulse();
+    await gateway.progress(3, 100 - tries * keysPerTry);
+    gateway.breakLink();
+    await vi.advanceTimersByTimeAsync(300);
+    await gateway.welcome();
+  }
+
+  expect(onFailure.mock.calls.length > 0).toBe(fails);
+});
+
 test('a download that the gateway ends starts again, but not for ever', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const onFailure = vi.fn();
@@ -100,6 +143,17 @@ test('a link that carries only frames is given up', async () => {
   const { gateway } = await ScriptedGateway.start();
   const session = gateway.packets;
   for (let time = 101; time <= 117 && gateway.packets === session; time++) {
+    await gateway.endFrame(time);
+    await vi.advanceTimersByTimeAsync(100);
+  }
+  expect(gateway.packets).not.toBe(session);
+});
+
+test('so is one that carries only frames and their bookmarks', async () => {
+  const { gateway } = await ScriptedGateway.start();
+  const session = gateway.packets;
+  for (let time = 101; time <= 117 && gateway.packets === session; time++) {
+    await gateway.bookmark(1, 7n, time);
     await gateway.endFrame(time);
     await vi.advanceTimersByTimeAsync(100);
   }

@@ -26,6 +26,8 @@ const bookmarks = [
   { group: 200, era: 9n, index: time },
 ];
 
+const points = [{ share: 7, position: unhex('01016105') }];
+
 const parts: Part[] = [
   { share: 7, reads: ['a', range], guards: [], writes: [] },
   {
@@ -52,6 +54,7 @@ const parts: Part[] = [
 const toGateway: ToGateway[] = [
   { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300] },
   { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300], bookmarks },
+  { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300], bookmarks, resumePoints: points },
   { kind: 'bookmarks', bookmarks },
   { kind: 'open', request: 1, names: ['yard/A', 'Å'], create: true },
   { kind: 'close', share: 300 },
@@ -117,6 +120,7 @@ const toProcess: ToProcess[] = [
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
   { kind: 'fragment', data: expect.any(Uint8Array) },
+  { kind: 'progress', keysLeft: 300, point: points[0]! },
   { kind: 'packetPart', isLast: true, data: Uint8Array.of(18) },
   { kind: 'outOfTouch', gateways: ['127.0.0.1:7400'] },
   { kind: 'holdBack' },
@@ -139,6 +143,7 @@ const toProcess: ToProcess[] = [
 
 test('every message to a gateway has the bytes that Java gives it', () => {
   const nameOf = (message: ToGateway) => {
+    if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
   };

@@ -1,5 +1,6 @@
 import { refusalFor, RefusedError } from '../errors.js';
 import { type Refused, refused } from '../outcomes.js';
+import type { ResumePoint } from '../wire/resume-point.js';
 import { encode, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
@@ -31,6 +32,8 @@ export interface ConnectionListener {
   holdings(): { view: number; shares: number[] };
   /** Says the same, so that a gateway gets ready for it. This changes nothing in the process. */
   heldShares(): { view: number; shares: number[] };
+  /** Says, in at most so many bytes, where the downloads stand that could not be finished. */
+  resumePoints(roomBytes: number): ResumePoint[];
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
   onMessage(message: ToProcess): void;
   /** The session is about to be given up for another, at its gateway's wish. */
@@ -55,6 +58,8 @@ const LEAST_PROBE_GAP_MS = 20;
 const OLDEST_NEWS_OF_TIME_MS = 60_000;
 /** So many ids leave a hello room for any usual token. */
 const MAX_NAMED_SHARES = 2048;
+/** Beside its bookmarks, a session's first message may have 16 KiB. */
+const HELLO_BYTES = 16_000;
 
 /** Keeps a session with some gateway. The state follows how long none has answered, not whether a link is up. */
 export class Connection {
@@ -273,13 +278,9 @@ export class Connection {
   #hello(): Uint8Array {
     this.#helloSentAt = new Moment();
     this.#sessionToken = this.tokens.current;
-    return encode({
-      kind: 'hello',
-      cluster: this.#cluster,
-      token: this.#sessionToken,
-      bookmarks: this.bookmarks.all,
-      ...this.listener.holdings(),
-    });
+    const hello = { kind: 'hello' as const, cluster: this.#cluster, token: this.#sessionToken, ...this.listener.holdings() };
+    const resumePoints = this.listener.resumePoints(HELLO_BYTES - encode(hello).length);
+    return encode({ ...hello, bookmarks: this.bookmarks.all, resumePoints });
   }
 
   #tick(): void {
@@ -369,8 +370,8 @@ export class Connection {
       if (askedAt) this.clusterTime = { time: message.time, askedAt };
       this.#unavailable = new Set(message.unavailable);
       this.#chooser.onPulse(session);
-    } else if (message.kind === 'frameEnd' && session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) {
-      this.#addresses.forgetFailures();
+    } else if (message.kind === 'frameEnd' || message.kind === 'progress') {
+      if (session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) this.#addresses.forgetFailures();
     }
     // Browsers slow the timers of a hidden page, but still deliver its messages.
     if (message.kind === 'welcome' || this.probes.msSinceLatest > 2 * TICK_MS) this.#probe();

@@ -66,7 +66,8 @@ export class Session {
   /** Frames alone prove nothing, as they keep coming for a while when only the way to the gateway is cut. */
   isSignOfLife({ kind }: ToProcess): boolean {
     if (kind === 'frameEnd') this.#frameStartTick = undefined;
-    if (kind !== 'framePart' && kind !== 'fragment') return kind !== 'frameEnd';
+    if (kind === 'frameEnd' || kind === 'progress' || kind === 'bookmarks') return false;
+    if (kind !== 'framePart' && kind !== 'fragment') return true;
     // Pulses queue behind a frame that is large for its link.
     return this.ageTicks > (this.#frameStartTick ??= this.ageTicks) + 1;
   }

@@ -16,7 +16,7 @@ const FRAMES_AHEAD = 3;
 const LONG_FRAME_MS = 250;
 /** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
 const SENT_AWAY_MS = 60_000;
-/** A download starts again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
+/** A download may start again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
 const EXCUSED_MOVES = 3;
 
 interface Opening {
@@ -29,6 +29,8 @@ interface Opening {
   readonly perhapsStale: Set<string>;
   /** How long after its beginning it fails. Frames that it has had to wait for add to that. */
   allowedMs: number;
+  readonly timeoutMs: number;
+  readonly fewestKeysLeft: Map<string, number>;
   framesAheadLeft: number;
   movesLeft: number;
   sentAwayLeftMs: number;
@@ -78,7 +80,7 @@ export class Openings {
       const opening: Opening = {
         ...{ names: [...new Set(names)], asked: names, create, began: new Moment(), perhapsStale: new Set(names), end },
         ...{ allowedMs: timeoutMs, framesAheadLeft: FRAMES_AHEAD, sentAwayLeftMs: SENT_AWAY_MS, hasLostItsCopy: false },
-        movesLeft: EXCUSED_MOVES,
+        ...{ movesLeft: EXCUSED_MOVES, timeoutMs, fewestKeysLeft: new Map() },
       };
       const expire = () => {
         const isExcused = this.#downloadBegan && (opening.framesAheadLeft > 0 || this.#isArriving(opening));
@@ -106,6 +108,17 @@ export class Openings {
     if (this.#waiting.size > 0) this.#downloadBegan ??= new Moment();
   }
 
+  /** An open's deadline starts again whenever one of its shares is nearer its end than ever. One that only starts over runs out of time. */
+  onProgress({ point, keysLeft }: Incoming<'progress'>): void {
+    const name = this.views.keepDownload(point);
+    if (name === undefined) return;
+    for (const opening of this.#waiting) {
+      if (!opening.names.includes(name) || keysLeft >= (opening.fewestKeysLeft.get(name) ?? Infinity)) continue;
+      opening.fewestKeysLeft.set(name, keysLeft);
+      opening.allowedMs = Math.max(opening.allowedMs, opening.began.elapsedMs() + opening.timeoutMs);
+    }
+  }
+
   /** Hears that the frame is whole, before it is kept. An open takes as long as its data needs on the link. */
   onDownloaded(): void {
     for (const opening of this.#waiting) {
@@ -128,7 +141,7 @@ export class Openings {
     }
   }
 
-  /** Hears that the session is lost. If the link has broken, the time of its last frame counts, since the next may break off too. */
+  /** Hears that the session is lost. If the link has broken, the time since its last progress counts. */
   onDownloadLost(): void {
     for (const opening of this.#waiting) {
       opening.hasLostItsCopy ||= this.#isArriving(opening);

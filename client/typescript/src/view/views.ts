@@ -4,7 +4,9 @@ import { MalformedError, Reader } from '../kernel/reader.js';
 import type { Tree } from '../kernel/tree.js';
 import { applyChange, readChange } from '../kernel/writes.js';
 import { readId, type TransactionId } from '../wire/id.js';
+import type { ResumePoint } from '../wire/resume-point.js';
 import type { Incoming } from '../wire/to-process.js';
+import { Downloads } from './downloads.js';
 import { ShareCopy } from './share-copy.js';
 import { Snapshot } from './snapshot.js';
 import { ShareIdentity } from './share-identity.js';
@@ -18,8 +20,8 @@ export interface ShareAside {
 /**
  * Turns frames into snapshots.
  *
- * A frame's parts are *staged* as they come, and a broken link throws them away. Its end makes them the *received*
- * state, from which a new session resumes. That state is then *published*, unless some commit has arrived in one share
+ * A frame's parts are *staged* as they come, and a broken link throws them away, apart from the `Downloads`. Its end makes them the
+ * *received* state, from which a new session resumes. That state is then *published*, unless some commit has arrived in one share
  * and is still a doubt in another.
  *
  * A share whose group is lost is *set aside*. To the frames that is a close, and its return is an open, so neither can tear a view.
@@ -28,6 +30,7 @@ export interface ShareAside {
 export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
+  readonly downloads = new Downloads();
 
   readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
@@ -140,15 +143,26 @@ export class Views {
     const input = new Reader(data);
     const changes =
       content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
-    const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : held.tree);
+    const before = content === 'resumedCopy' ? this.downloads.treeOf(share) : held.tree;
+    const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : before);
     this.#staged.set(share, { identity: held.identity, tree });
+  }
+
+  /** Keeps what is staged of a share, and returns its name, or nothing if the frames are no longer followed for it. */
+  keepDownload(point: ResumePoint): string | undefined {
+    const staged = this.#staged.get(point.share);
+    if (staged) this.downloads.keep(point, staged.tree);
+    return staged?.identity.name;
   }
 
   /** Takes the frame's view, and when the probe that it names was sent. */
   onFrameEnd(view: number, probeSentAt: Moment | undefined): void {
     if (view < this.receivedTime) throw new MalformedError(`the view goes back from ${this.receivedTime} to ${view}`);
     const copies = [...this.#staged].map(([id, { identity, tree }]) => new ShareCopy(id, identity, tree));
-    for (const copy of copies) this.#received.set(copy.id, copy);
+    for (const copy of copies) {
+ this.#received.set(copy.id, copy);
+ this.downloads.forget(copy.id);
+ }
     this.#copiesChanged ||= copies.length > 0;
     this.receivedTime = view;
     if (probeSentAt?.isAfter(this.#freshAt)) this.#freshAt = probeSentAt;

@@ -2,6 +2,7 @@ import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Claim, writeAttempt, writeClaim } from './attempt.js';
 import { type Bookmark, writeBookmark } from './bookmark.js';
 import { type TransactionId, writeId } from './id.js';
+import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
 const VERSION = 4;
 
@@ -27,6 +28,7 @@ export type ToGateway =
       shares: readonly number[];
       isShortcut?: boolean;
       bookmarks?: readonly Bookmark[];
+      resumePoints?: readonly ResumePoint[];
     }
   | { kind: 'bookmarks'; bookmarks: readonly Bookmark[] }
   | { kind: 'confirm'; ticket: Uint8Array; order: Question & { request: number } }
@@ -67,6 +69,7 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(40).list(message.bookmarks, writeBookmark);
     case 'hello':
       if (message.bookmarks?.length) out.byte(41).list(message.bookmarks, writeBookmark);
+      if (message.resumePoints?.length) out.byte(42).list(message.resumePoints, writeResumePoint);
       out
         .byte(message.isShortcut ? 13 : 1)
         .varint(VERSION)

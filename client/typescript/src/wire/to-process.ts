@@ -2,6 +2,7 @@ import type { Key } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { type Bookmark, readBookmark } from './bookmark.js';
 import { readId, type TransactionId } from './id.js';
+import { readResumePoint, type ResumePoint } from './resume-point.js';
 
 const PROBLEMS = [
   'malformed',
@@ -33,7 +34,7 @@ const DENIALS = [
   'shareDeleted',
   'outOfBounds',
 ] as const;
-const CONTENTS = ['entries', 'netChange', 'freshCopy'] as const;
+const CONTENTS = ['entries', 'netChange', 'freshCopy', 'resumedCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;
 
 export interface Problem {
@@ -63,6 +64,7 @@ export type ToProcess =
   | { kind: 'groups'; shares: number[]; groups: number[] }
   | { kind: 'moved'; share: number; group: number }
   | { kind: 'fragment'; data: Uint8Array }
+  | { kind: 'progress'; keysLeft: number; point: ResumePoint }
   | { kind: 'packetPart'; isLast: boolean; data: Uint8Array }
   | { kind: 'outOfTouch'; gateways: string[] }
   | { kind: 'holdBack' }
@@ -139,6 +141,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'askReceipt' };
     case 27:
       return { kind: 'fragment', data: input.bytes() };
+    case 42:
+      return { kind: 'progress', keysLeft: input.varint(), point: readResumePoint(input) };
     case 60:
       return { kind: 'packetPart', isLast: input.oneOf([false, true]), data: input.bytes() };
     case 61:

@@ -6,6 +6,7 @@ import { Writer } from '../../src/kernel/writer.js';
 import { type Change, readChange, writeWrite } from '../../src/kernel/writes.js';
 import { readSpan } from '../../src/wire/attempt.js';
 import { readId, writeId } from '../../src/wire/id.js';
+import { readResumePoint } from '../../src/wire/resume-point.js';
 import { SOME_ID } from './scripted-gateway.js';
 
 export const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
@@ -128,6 +129,8 @@ export function readSent(input: Reader) {
     case 40:
     case 41:
       return { kind: 'bookmarks', bookmarks: input.list(readBookmark) } as const;
+    case 42:
+      return { kind: 'resumePoints', points: input.list(readResumePoint) } as const;
     case 1:
     case 13: {
       const [, cluster, token, view] = [input.varint(), input.i64(), input.string(), input.varint()];

@@ -93,6 +93,19 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(6).varint(share).byte(2).bytes(backToBack(changes)));
   }
 
+  netChange(share: number, ...changes: Change[]): Promise<void> {
+    return this.#say(new Writer().byte(6).varint(share).byte(1).bytes(backToBack(changes)));
+  }
+
+  resumedCopy(share: number, ...changes: Change[]): Promise<void> {
+    return this.#say(new Writer().byte(6).varint(share).byte(3).bytes(backToBack(changes)));
+  }
+
+  /** Gives a resume point, whose position is the number of keys that are left. */
+  progress(share: number, keysLeft: number): Promise<void> {
+    return this.#say(new Writer().byte(42).varint(keysLeft).varint(share).bytes(Uint8Array.of(keysLeft)));
+  }
+
   /** Sends an entry in fragments, with a pause after each. */
   async entrySlowly(share: number, time: number, fragments: number, gapMs: number, change: Change): Promise<void> {
     const entry = writeId(new Writer().varint(time), SOME_ID)

@@ -159,6 +159,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             intake.onMainSection(part.section());
         } else if (message instanceof ToProcess.Fragment) {
             openings.onDownloading();
+        } else if (message instanceof ToProcess.Progress progress) {
+            openings.onProgress(progress);
         } else if (message instanceof ToProcess.FrameEnd end) {
             openings.onDownloaded();
             intake.onMainFrameEnd(end);
@@ -212,6 +214,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     @Override
     public void onTick() {
         watchers.retryRejected();
+        views.onTick();
     }
 
     @Override

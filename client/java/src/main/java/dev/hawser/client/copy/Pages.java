@@ -35,7 +35,7 @@ public final class Pages {
         return size;
     }
 
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 

@@ -82,16 +82,21 @@ final class LiveShare {
         return staging;
     }
 
-    void stageEmptyCopy() {
-        editor = new ContentsEditor(Pages.EMPTY, seed, helper);
+    /** Has the frame's changes go to these objects, in place of the copy's. */
+    void stageFrom(Pages pages) {
+        editor = new ContentsEditor(pages, seed, helper);
         staging = true;
         stagedCatchUp = true;
+    }
+
+    Pages staged() {
+        return editor.fold();
     }
 
     /** Applies a section to the staged copy, and returns the time of its last entry, or 0. */
     long stage(Section section, long viewTime) {
         if (section.kind() == Section.Kind.FRESH_COPY) {
-            stageEmptyCopy();
+            stageFrom(Pages.EMPTY);
         }
         staging = true;
         if (section.kind() != Section.Kind.ENTRIES) {

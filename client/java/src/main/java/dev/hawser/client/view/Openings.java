@@ -47,7 +47,7 @@ public final class Openings {
     /** A gateway that is short of memory ends slow downloads until it is their turn. So much of their time does not count. */
     private static final long SENT_AWAY_MICROS = Micros.ofSeconds(60);
 
-    /** A download starts again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
+    /** A download may start again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
     private static final int EXCUSED_MOVES = 3;
 
     private final Loop loop;
@@ -91,6 +91,14 @@ public final class Openings {
         }
     }
 
+    /** Hears that what has come of a share can outlast the session. */
+    public void onProgress(ToProcess.Progress progress) {
+        String name = views.keepDownload(progress.point());
+        if (name != null) {
+            waiting.forEach(opening -> opening.onProgress(name, progress.keysLeft()));
+        }
+    }
+
     /** Hears that the frame is whole, before it is kept. An open takes as long as its data needs on the link. */
     public void onDownloaded() {
         if (downloading) {
@@ -106,7 +114,7 @@ public final class Openings {
         }
     }
 
-    /** Hears that the session is lost. If the link has broken, the time of its last frame counts, since the next may break off too. */
+    /** Hears that the session is lost. If the link has broken, the time since its last progress counts. */
     public void onDownloadLost(boolean wasSentAway) {
         waiting.forEach(opening -> opening.onSessionLost(wasSentAway));
         downloading = false;
@@ -301,6 +309,8 @@ public final class Openings {
         boolean awaitsFreshView;
 
         private final long beganMicros = loop.nowMicros();
+        private final long timeoutMicros;
+        private final Map<String, Long> fewestKeysLeft = new HashMap<>();
         private long dueMicros;
         private int framesAheadLeft = FRAMES_AHEAD;
         private int movesLeft = EXCUSED_MOVES;
@@ -315,6 +325,7 @@ public final class Openings {
             awaitsFreshView =
                     distinct.stream().anyMatch(name -> views.named(name) != null || askedFor.containsKey(name));
             this.result = result;
+            this.timeoutMicros = timeoutMicros;
             dueMicros = beganMicros + timeoutMicros;
             deadline = loop.schedule(timeoutMicros, this::expire);
         }
@@ -333,6 +344,14 @@ public final class Openings {
                     .map(views::named)
                     .anyMatch(share -> share != null
                             && (share.standing == Standing.JOINING || share.standing == Standing.REJOINING));
+        }
+
+        /** The deadline starts again whenever a share is nearer its end than ever. One that only starts over runs out of time. */
+        void onProgress(String name, long keysLeft) {
+            if (distinct.contains(name) && keysLeft < fewestKeysLeft.getOrDefault(name, Long.MAX_VALUE)) {
+                fewestKeysLeft.put(name, keysLeft);
+                dueMicros = Math.max(dueMicros, loop.nowMicros() + timeoutMicros);
+            }
         }
 
         void allowForFrame() {

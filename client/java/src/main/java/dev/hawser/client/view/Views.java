@@ -2,6 +2,8 @@ package dev.hawser.client.view;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.client.copy.Pages;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.Share;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns frames into views.
  *
- * <p>A frame's sections are <i>staged</i> in private editors as they come, and a broken link throws those away. Its end
+ * <p>A frame's sections are <i>staged</i> in private editors as they come, and a broken link throws those away, apart from the {@link Downloads}. Its end
  * makes them the <i>received</i> state, from which a new session resumes. That state is then <i>published</i>, unless a
  * commit has arrived only in part ({@link Doubts}) or a share is adrift.
  *
@@ -51,6 +53,7 @@ public final class Views {
     private final Map<Integer, LiveShare> byId = new LinkedHashMap<>();
     private final Map<String, LiveShare> byName = new HashMap<>();
     private final Doubts doubts = new Doubts();
+    private final Downloads downloads;
     private List<Integer> resumed = List.of();
 
     private final List<LiveShare> staging = new ArrayList<>();
@@ -81,6 +84,7 @@ public final class Views {
         this.connection = connection;
         this.inbox = inbox;
         this.listener = listener;
+        downloads = new Downloads(loop);
         freshAt = Moment.now(loop);
         latest = View.empty(loop);
     }
@@ -125,7 +129,7 @@ public final class Views {
                 adrift.add(share);
             }
         }
-        return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed);
+        return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed).resuming(downloads.points(HELLO_BYTES - measured.size()));
     }
 
     public boolean holdsNothing() {
@@ -161,12 +165,30 @@ public final class Views {
         if (!share.isStaging()) {
             staging.add(share);
         }
+        if (section.kind() == Section.Kind.RESUMED_COPY) {
+            share.stageFrom(downloads.pagesOf(section.share()));
+        }
         stagedThrough = Math.max(stagedThrough, share.stage(section, receivedTime));
         if (section.kind() == Section.Kind.ENTRIES) {
             stagedEntries.add(new Trail.Stretch(share.handle.name(), section.data()));
         } else {
             stagedCatchUp = true;
         }
+    }
+
+    /** Keeps what is staged of a share, and returns its name, or null if the frames are no longer followed for it. */
+    @Nullable
+    String keepDownload(ResumePoint point) {
+        LiveShare share = byId.get(point.share());
+        if (share == null || !share.isStaging()) {
+            return null;
+        }
+        downloads.keep(point, share.staged());
+        return share.handle.name();
+    }
+
+    public void onTick() {
+        downloads.forgetOld();
     }
 
     void onFrameEnd(ToProcess.FrameEnd end) {
@@ -194,6 +216,7 @@ public final class Views {
             }
             doubtsChanged |= share.keepStaged();
             unpublished.add(share);
+            downloads.forget(share.handle.id());
         }
         if ((doubtsChanged && doubts.recount(byId.values())) || stagedCatchUp) {
             trail.breakOff();
@@ -348,7 +371,7 @@ public final class Views {
     }
 
     private void expectCopyOf(LiveShare share) {
-        share.stageEmptyCopy();
+        share.stageFrom(Pages.EMPTY);
         staging.add(share);
         stagedCatchUp = true;
     }

@@ -13,7 +13,9 @@ public record Section(int share, Kind kind, Slice data) {
         /** Changes that stand for any number of commits, or that continue a fresh copy. */
         NET_CHANGE,
         /** Puts that start a fresh copy: whatever the process had of the share is dropped first. */
-        FRESH_COPY
+        FRESH_COPY,
+        /** Changes that start from what the process had at the share's {@link ResumePoint} in the hello, in place of its copy. */
+        RESUMED_COPY
     }
 
     private static final Kind[] KINDS = Kind.values();

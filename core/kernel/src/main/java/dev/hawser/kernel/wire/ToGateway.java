@@ -21,6 +21,7 @@ public sealed interface ToGateway extends Message {
      * @param view the process's view, below which no frame may take it
      * @param shares the shares of which it holds a copy at that view
      * @param bookmarks for each group, the furthest that any gateway has sent it
+     * @param resumePoints where the downloads stand that it could not finish
      */
     record Hello(
             int version,
@@ -29,7 +30,8 @@ public sealed interface ToGateway extends Message {
             long view,
             List<Integer> shares,
             Role role,
-            List<Bookmark> bookmarks)
+            List<Bookmark> bookmarks,
+            List<ResumePoint> resumePoints)
             implements ToGateway {
         /** What the session is for. Each role has its own kind of message. */
         public enum Role {
@@ -51,15 +53,19 @@ public sealed interface ToGateway extends Message {
         }
 
         public Hello(int version, long cluster, String token, long view, List<Integer> shares, Role role) {
-            this(version, cluster, token, view, shares, role, List.of());
+            this(version, cluster, token, view, shares, role, List.of(), List.of());
         }
 
         public Hello as(Role other) {
-            return new Hello(version, cluster, token, view, shares, other, bookmarks);
+            return new Hello(version, cluster, token, view, shares, other, bookmarks, resumePoints);
         }
 
         public Hello with(List<Bookmark> seen) {
-            return new Hello(version, cluster, token, view, shares, role, seen);
+            return new Hello(version, cluster, token, view, shares, role, seen, resumePoints);
+        }
+
+        public Hello resuming(List<ResumePoint> points) {
+            return new Hello(version, cluster, token, view, shares, role, bookmarks, points);
         }
 
         public boolean operator() {
@@ -70,6 +76,9 @@ public sealed interface ToGateway extends Message {
         public void write(ByteWriter out) {
             if (!bookmarks.isEmpty()) {
                 out.writeByte(41).writeList(bookmarks, Bookmark::write);
+            }
+            if (!resumePoints.isEmpty()) {
+                out.writeByte(42).writeList(resumePoints, ResumePoint::write);
             }
             out.writeByte(role.kind)
                     .writeVarint(version)
@@ -371,7 +380,7 @@ public sealed interface ToGateway extends Message {
     static ToGateway read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1, 12, 13 -> readHello(kind, in);
+            case 1, 12, 13, 42 -> readHello(kind, in);
             case 40 -> new Bookmarks(Bookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
@@ -418,12 +427,20 @@ public sealed interface ToGateway extends Message {
     }
 
     private static Hello readHello(int kind, ByteReader in) {
+        if (kind != 42) {
+            return readBareHello(kind, in);
+        }
+        List<ResumePoint> points = in.readList(ResumePoint::read);
+        return readBareHello(in.readByte(), in).resuming(points);
+    }
+
+    private static Hello readBareHello(int kind, ByteReader in) {
         for (Hello.Role role : Hello.Role.values()) {
             if (role.kind == kind) {
                 return readHello(in).as(role);
             }
         }
-        throw new MalformedException("a hello must follow its bookmarks");
+        throw new MalformedException("a hello must follow its bookmarks and resume points");
     }
 
     private static Order readOrder(int kind, ByteReader in) {

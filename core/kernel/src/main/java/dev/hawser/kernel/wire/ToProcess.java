@@ -103,6 +103,18 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * Says how far the frame under way has got in one share. Should it never end, the process can go on from what it has staged of that now.
+     *
+     * @param keysLeft about how many of its keys the frame has yet to go through
+     */
+    record Progress(long keysLeft, ResumePoint point) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            point.write(out.writeByte(42).writeVarint(keysLeft));
+        }
+    }
+
     /** Carries some of a packet whose replies are so long that the process would take the wait for silence. Nothing comes between the parts. */
     record PacketPart(boolean isLast, Slice data) implements ToProcess {
         @Override
@@ -373,6 +385,7 @@ public sealed interface ToProcess extends Message {
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
             case 27 -> new Fragment(in.readSlice());
+            case 42 -> new Progress(in.readVarint(), ResumePoint.read(in));
             case 60 -> new PacketPart(in.readBoolean(), in.readSlice());
             case 61 -> new OutOfTouch(in.readList(ByteReader::readString));
             case 62 -> new HoldBack();

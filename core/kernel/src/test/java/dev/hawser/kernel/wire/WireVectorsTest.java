@@ -37,6 +37,7 @@ class WireVectorsTest {
     private static final Key OTHER = Key.of("b");
     private static final byte[] OBJECT = Fields.of("n", new byte[] {5});
     private static final List<Bookmark> BOOKMARKS = List.of(new Bookmark(0, -7, 2), new Bookmark(200, 9, TIME));
+    private static final List<ResumePoint> POINTS = List.of(new ResumePoint(7, List.of(new ResumePoint.Stretch(KEY, 5))));
     private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");
 
     @Test
@@ -84,6 +85,7 @@ class WireVectorsTest {
         messages.put(
                 "helloWithBookmarks",
                 new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)).with(BOOKMARKS));
+        messages.put("helloWithResumePoints", new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)).with(BOOKMARKS).resuming(POINTS));
         messages.put("bookmarks", new ToGateway.Bookmarks(BOOKMARKS));
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
@@ -161,6 +163,7 @@ class WireVectorsTest {
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));
+        messages.put("progress", new ToProcess.Progress(300, POINTS.get(0)));
         messages.put("packetPart", new ToProcess.PacketPart(true, Slice.of(new byte[] {18})));
         messages.put("outOfTouch", new ToProcess.OutOfTouch(List.of("127.0.0.1:7400")));
         messages.put("holdBack", new ToProcess.HoldBack());

@@ -21,6 +21,7 @@ public final class Links {
     private final List<LinkEnd> dialled = new ArrayList<>();
     private final Map<String, Long> bytesPerSecond = new HashMap<>();
     private final Map<String, Long> extraMicros = new HashMap<>();
+    private final List<Tap> moreTaps = new ArrayList<>();
     private Tap tap = (from, to, fromDialler, message) -> {};
 
     /** Takes the links that reach an address. */
@@ -62,6 +63,12 @@ public final class Links {
 
     public void setTap(Tap tap) {
         this.tap = tap;
+    }
+
+    /** Has one more tap see each message, beside the one that is set. Running the result ends that. */
+    public Runnable addTap(Tap another) {
+        moreTaps.add(another);
+        return () -> moreTaps.remove(another);
     }
 
     /** Limits what each link of the host carries. Running the result lifts the limit. */
@@ -108,6 +115,7 @@ public final class Links {
     void sent(String from, String to, boolean fromDialler, byte[] message) {
         network.timeline.witness(message);
         tap.see(from, to, fromDialler, message);
+        moreTaps.forEach(another -> another.see(from, to, fromDialler, message));
     }
 
     private List<LinkEnd> openLinksOf(String host) {

@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
@@ -195,6 +196,35 @@ class LostHistoryTest {
         old.process().resume();
 
         assertBuildsOnlyOnWhatSurvived(old);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDownloadDoesNotGoOnFromWhatWasLost(boolean hasMovedSince) {
+        SimulatedClient office = connectWithABox();
+        SharedMap<Integer, String> photos = office.share("yard").map("zz-photos", Integer.class, String.class);
+        await(office.hawser().runAsync(tx -> IntStream.range(0, 300).forEach(i -> photos.put(tx, i, "x".repeat(1_000)))));
+        SimulatedClient cab = cluster.connect(List.of());
+        cluster.links().throttle(cab.name(), 32_000);
+        lose(Loss.FORCE, () -> {
+            move(office, "A-2");
+            var unused = cab.open(YARD);
+            passSeconds(5);
+            cab.process().pause(Micros.ofSeconds(600));
+        });
+        if (hasMovedSince) {
+            moveYardToTheOtherGroup(cluster.stores().get(1));
+            cluster.silenceGroup(1);
+            passSeconds(3);
+        }
+
+        cab.process().resume();
+        passSeconds(15);
+
+        if (cab.hawser().state() != ConnectionState.CLOSED) {
+            await(cab.open(YARD));
+            assertThat(entries(cab)).containsOnlyKeys("A-1");
+        }
     }
 
     private void assertBuildsOnlyOnWhatSurvived(SimulatedClient old) {

@@ -24,12 +24,19 @@ final class FoldedChanges {
     private static final int BYTES_PER_WORK = 256;
 
     /** An entry of the map, its list, and the records of a change. */
-    private static final int HELD_BYTES_PER_KEY = 160;
+    private static final int HELD_BYTES_PER_KEY = 184;
 
     private final ByteReader log;
     private ByteReader entry = new ByteReader(Fields.NONE);
-    private final TreeMap<Key, List<Change>> byKey = new TreeMap<>();
+    private final TreeMap<Key, OfKey> byKey = new TreeMap<>();
+    private long entryTime;
     private long bytes;
+
+    /** The changes of one key in their order, and the time of the last. */
+    static final class OfKey {
+        final List<Change> changes = new ArrayList<>(1);
+        long time;
+    }
 
     FoldedChanges(Entries entries) {
         log = entries.encoded().reader();
@@ -43,7 +50,9 @@ final class FoldedChanges {
             } else if (entry.hasMore()) {
                 room.work -= WORK_PER_CHANGE + sizeOf(add(Change.read(entry))) / BYTES_PER_WORK;
             } else {
-                entry = LogEntry.read(log).changes().reader();
+                LogEntry next = LogEntry.read(log);
+ entryTime = next.time();
+ entry = next.changes().reader();
             }
         }
         return true;
@@ -59,20 +68,26 @@ final class FoldedChanges {
         return bytes + (long) HELD_BYTES_PER_KEY * byKey.size();
     }
 
+    int keysLeft() {
+ return byKey.size();
+ }
+
     /** Returns the lowest key that has not been taken. */
     @Nullable
     Key firstKey() {
         return byKey.isEmpty() ? null : byKey.firstKey();
     }
 
-    /** Removes the changes of the lowest key, and returns them in their order. There must be one. */
-    List<Change> takeFirst() {
-        Map.Entry<Key, List<Change>> first = byKey.pollFirstEntry();
+    /** Removes the changes of the lowest key, and returns them. There must be one. */
+    OfKey takeFirst() {
+        Map.Entry<Key, OfKey> first = byKey.pollFirstEntry();
         return first.getValue();
     }
 
     private Change add(Change next) {
-        List<Change> changes = byKey.computeIfAbsent(next.key(), key -> new ArrayList<>(1));
+        OfKey ofKey = byKey.computeIfAbsent(next.key(), key -> new OfKey());
+ ofKey.time = entryTime;
+ List<Change> changes = ofKey.changes;
         Change last = next;
         while (!changes.isEmpty()) {
             Change both = combine(changes.get(changes.size() - 1), last);

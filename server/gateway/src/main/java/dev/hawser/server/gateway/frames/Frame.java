@@ -1,5 +1,9 @@
 package dev.hawser.server.gateway.frames;
 
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Section;
@@ -29,12 +33,20 @@ final class Frame {
     /** A frame's rate is worked out as if it had begun this much earlier, so that a first burst does not outrank a frame that is half done. */
     private static final long HANDICAP_MICROS = Micros.ofSeconds(5);
 
+    /** A piece has to bring so many times the size of a resume point before the process is sent another. */
+    private static final int BYTES_PER_POINT_BYTE = 16;
+
     private final long view;
     private final Deque<Piece> pieces = new ArrayDeque<>();
 
     /** For each of the pieces, the window that it keeps alive. */
     private final Deque<Turnover.Version> versions = new ArrayDeque<>();
 
+    /** Where the process stands in each share once it has the sections that have been made, unless it has been told. */
+    private final Map<Integer, ToProcess.Progress> untoldPoints = new LinkedHashMap<>();
+
+    private long bytesSincePoint;
+    private long oldestView;
     private long baseBytes;
     private long sentBytes;
     private @Nullable Section unsent;
@@ -44,16 +56,26 @@ final class Frame {
 
     private Frame(long view) {
         this.view = view;
+        oldestView = view;
     }
 
-    /** Makes the frame to a view. Each share gets its entries, or a net change or a fresh copy if the tail does not reach back far enough. */
-    static Frame of(Capture capture, long view, Counts counts) {
+    /**
+     * Makes the frame to a view. Each share gets its entries if the tail reaches back far enough. Otherwise it gets the rest of an earlier
+     * download, a net change or a fresh copy.
+     */
+    static Frame of(Capture capture, long view, Function<Integer, @Nullable ResumePoint> resumePoints, Counts counts) {
         var frame = new Frame(view);
         for (Capture.Source source : capture.sourcesThrough(view)) {
             long oldView = source.oldView();
             ShareWindow window = source.window();
             Entries entries = window.tail().through(view);
-            if (oldView == Capture.NO_COPY || oldView < window.base().horizon()) {
+            boolean needsAll = oldView == Capture.NO_COPY || oldView < window.base().horizon();
+            ResumePoint point = needsAll || oldView < window.baseTime() ? resumePoints.apply(source.share()) : null;
+            if (point != null && point.liesWithin(window.base().horizon(), view)) {
+                counts.netChanges++;
+                point.stretches().forEach(stretch -> frame.oldestView = Math.min(frame.oldestView, stretch.view()));
+                frame.addBase(NetChangePiece.resumed(point, window.base(), entries), window);
+            } else if (needsAll) {
                 counts.freshCopies++;
                 frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries), window);
             } else if (oldView < window.baseTime()) {
@@ -83,6 +105,11 @@ final class Frame {
 
     long view() {
         return view;
+    }
+
+    /** Returns its own view, or the oldest of an earlier download that it goes on with. */
+    long oldestView() {
+        return oldestView;
     }
 
     boolean isEmpty() {
@@ -121,14 +148,39 @@ final class Frame {
         outlet.expect((int) Math.min(tailBytes, partBytes) + END_BYTES);
         var room = new Piece.Room(partBytes);
         while (!isEmpty() && room.bytes > 0 && room.work > 0) {
+            boolean isInFragments = unsent != null;
             Section section = unsent != null ? unsent : nextSection(room, outlet);
             if (section != null) {
                 room.bytes -= send(section, partBytes, outlet) + SECTION_OVERHEAD_BYTES;
+            }
+            if (isInFragments && !untoldPoints.isEmpty()) {
+                // Among large objects, this is the only moment at which the process stands at a point.
+                break;
             }
         }
         begun = true;
         sentBytes += partBytes - room.bytes;
         return isEmpty();
+    }
+
+    /** Returns how far the parts so far have brought the process, as far as that is news. */
+    List<ToProcess.Progress> takeProgress() {
+        // A section that leaves in fragments has not arrived yet.
+        List<ToProcess.Progress> news = untoldPoints.values().stream()
+                .filter(progress -> unsent == null || progress.point().share() != unsent.share())
+                .toList();
+        news.forEach(progress -> untoldPoints.remove(progress.point().share()));
+        return news;
+    }
+
+    /** A point describes the process's objects just after one section, so an untold one is replaced at each. */
+    private void notePoint(NetChangePiece piece, Section section) {
+        ResumePoint point = piece.resumePoint(view);
+        bytesSincePoint += section.data().length();
+        if (piece.isDone() || untoldPoints.containsKey(piece.share()) || bytesSincePoint >= (long) BYTES_PER_POINT_BYTE * point.encodedBytes()) {
+            untoldPoints.put(piece.share(), new ToProcess.Progress(piece.keysLeft(), point));
+            bytesSincePoint = 0;
+        }
     }
 
     private @Nullable Section nextSection(Piece.Room room, Outlet outlet) {
@@ -142,6 +194,9 @@ final class Frame {
             bulky = true;
         }
         Section section = piece.next(room);
+        if (section != null && piece instanceof NetChangePiece copy) {
+            notePoint(copy, section);
+        }
         if (piece.isDone()) {
             pieces.remove();
             versions.remove();

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
+import java.util.function.Function;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
@@ -45,7 +47,7 @@ final class FrameMaker {
 
     /** Returns the frame that follows the view, or null if none is due or can be made yet. */
     @Nullable
-    Frame next(long view, boolean onBeat) {
+    Frame next(long view, boolean onBeat, Function<Integer, @Nullable ResumePoint> resumePoints) {
         boolean hurried = hurry.pursue();
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
@@ -63,7 +65,7 @@ final class FrameMaker {
             open.wantIfPast(routes, capture.lowest());
             return null;
         }
-        Frame frame = Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), counts);
+        Frame frame = Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), resumePoints, counts);
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }
@@ -80,7 +82,7 @@ final class FrameMaker {
         if (capture == null || capture.highest() < capture.lowest()) {
             return null;
         }
-        return Frame.of(capture, Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())), counts);
+        return Frame.of(capture, Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())), share -> null, counts);
     }
 
     /** Any time would be true, but one that no group has logged could hold up the next open. */

@@ -1,5 +1,9 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.runtime.Micros;
+import java.util.HashMap;
+import java.util.Map;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameStream {
 
+    private static final long SLOW_DOWNLOAD_MICROS = Micros.ofSeconds(10);
+
     private final Routes routes;
     private final Outlet outlet;
     private final Counts counts;
@@ -35,6 +41,9 @@ public final class FrameStream {
 
     /** Shares that the process wants back once their group answers again. No frame waits for them, or mentions them. */
     private final ShareSet aside = new ShareSet();
+
+    /** By share, the points of the hello that no frame has had the chance to use. The size of a hello bounds them. */
+    private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
 
     private final MovedCopies movedCopies;
     private final HealedCuts healedCuts;
@@ -75,6 +84,7 @@ public final class FrameStream {
             Bookmarks bookmarks,
             long view,
             List<OpenShare> shares,
+            List<ResumePoint> resumePoints,
             boolean watches) {
         this.routes = routes;
         this.outlet = outlet;
@@ -90,7 +100,8 @@ public final class FrameStream {
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
         this.maker = new FrameMaker(
                 routes, counts, open, joins, movedCopies, healedCuts, hurry, cadence, probes, this::hurry);
-        this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::finish);
+        this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::tellProgress, this::finish);
+        resumePoints.forEach(point -> this.resumePoints.put(point.share(), point));
         shares.forEach(open::add);
         movedCopies.add(shares, Collections.nCopies(shares.size(), view));
         open.moved().forEach(outlet::send);
@@ -109,6 +120,9 @@ public final class FrameStream {
         bookmarks.tellDirectory(directory);
         if (!views.isEmpty()) {
             movedCopies.add(shares, views);
+        } else if (shares.stream().anyMatch(share -> resumePoints.containsKey(share.id()))) {
+            // What the process has kept may be from a former group too, though no attempt has read it.
+            movedCopies.add(shares, Collections.nCopies(shares.size(), Capture.NO_COPY));
         }
         joins.add(request, shares, views);
     }
@@ -300,6 +314,9 @@ public final class FrameStream {
         if (!watches && hurry.isOn()) {
             onBeat();
         }
+        if (writer.isUnderWay() && writer.hasBegunBefore(open.closed() - SLOW_DOWNLOAD_MICROS)) {
+            Arrays.stream(open.shares()).forEach(share -> share.tap().noteSlowDownload());
+        }
         tellOfDeletions();
     }
 
@@ -405,11 +422,14 @@ public final class FrameStream {
             if (!areHistoriesKnownToAgree(open)) {
                 return;
             }
-            Frame next = watches ? maker.next(view, onBeat) : maker.nextOnDemand(view);
+            Frame next = watches ? maker.next(view, onBeat, this::usableResumePoint) : maker.nextOnDemand(view);
             if (next == null) {
                 return;
             }
             movedCopies.onFrame(open);
+            if (!resumePoints.isEmpty()) {
+                resumePoints.keySet().removeIf(share -> open.get(share) != null);
+            }
             healedCuts.onFrame();
             viewUnderWay = next.view();
             probeUnderWay = probes.advance(open, next.view());
@@ -420,6 +440,20 @@ public final class FrameStream {
 
     private boolean areHistoriesKnownToAgree(ShareSet shares) {
         return bookmarks.allow(shares.groups()) && !movedCopies.awaitAnswer(shares.shares());
+    }
+
+    private @Nullable ResumePoint usableResumePoint(int id) {
+        OpenShare share = open.get(id);
+        return share == null || movedCopies.needsFreshCopy(share) ? null : resumePoints.get(id);
+    }
+
+    /** The bookmarks go first, or the process could keep something of a history that is then lost, and never learn of it. */
+    private void tellProgress(Frame frame) {
+        List<ToProcess.Progress> news = frame.takeProgress();
+        if (watches && !news.isEmpty()) {
+            bookmarks.tell();
+            news.forEach(outlet::send);
+        }
     }
 
     private void finish(Frame frame) {

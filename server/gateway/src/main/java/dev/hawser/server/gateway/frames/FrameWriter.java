@@ -14,20 +14,27 @@ final class FrameWriter {
     private final Loop loop;
     private final Pacer pacer;
     private final Outlet outlet;
+    private final Consumer<Frame> onPartWritten;
     private final Consumer<Frame> onWritten;
     private @Nullable Frame underWay;
     private long beganMicros;
     private boolean stepPosted;
 
-    FrameWriter(Loop loop, Pacer pacer, Outlet outlet, Consumer<Frame> onWritten) {
+    FrameWriter(Loop loop, Pacer pacer, Outlet outlet, Consumer<Frame> onPartWritten, Consumer<Frame> onWritten) {
         this.loop = loop;
         this.pacer = pacer;
         this.outlet = outlet;
+        this.onPartWritten = onPartWritten;
         this.onWritten = onWritten;
     }
 
     boolean isUnderWay() {
         return underWay != null;
+    }
+
+    /** Tells whether a frame is under way whose download began with a view below the time. */
+    boolean hasBegunBefore(long time) {
+        return underWay != null && underWay.oldestView() < time;
     }
 
     boolean canGoOn() {
@@ -75,6 +82,7 @@ final class FrameWriter {
                 onWritten.accept(frame);
                 return;
             }
+            onPartWritten.accept(frame);
         } while (--partsLeft > 0 && !frame.isBulky() && !outlet.isCongested());
         postStep(frame);
     }

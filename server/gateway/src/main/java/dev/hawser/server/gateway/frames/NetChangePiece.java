@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
@@ -15,43 +16,61 @@ import org.jspecify.annotations.Nullable;
 /**
  * A fresh copy or a net change, as of the frame's own time: what a base has that is newer than some view, with the later entries
  * folded in. A busy share's tail can be many times as large as the share, and this is never much larger than the share.
+ *
+ * <p>It goes through the keys in their order, so a process that loses its link can go on from a {@link ResumePoint}.
  */
 final class NetChangePiece implements Piece {
-    private static final long EVERYTHING = -1;
+    private static final Key END = KeyRange.ALL.to();
 
-    private final int share;
-    private final long since;
+    /** What the process had when the piece began. */
+    private final ResumePoint start;
+
+    /** Whether the process has each key exactly as of its view, so that patches and adds can be sent as they are. */
+    private final boolean isExact;
+
     private final Cursor<Boolean> deletes;
     private final Cursor<byte[]> objects;
     private final FoldedChanges later;
     private boolean hasDeletes;
     private boolean hasObjects;
+    private long baseKeysLeft;
     private Section.Kind kind;
     private boolean done;
 
-    private NetChangePiece(int share, Tree<byte[]> objects, Tree<Boolean> deletes, long since, FoldedChanges later) {
-        this.share = share;
-        this.since = since;
+    private NetChangePiece(Section.Kind kind, ResumePoint start, Tree<byte[]> objects, Tree<Boolean> deletes, FoldedChanges later) {
+        this.kind = kind;
+        this.start = start;
+        this.isExact = kind == Section.Kind.NET_CHANGE;
         this.deletes = deletes.scan(KeyRange.ALL);
         this.objects = objects.scan(KeyRange.ALL);
         this.later = later;
         hasDeletes = this.deletes.next();
         hasObjects = this.objects.next();
-        kind = since == EVERYTHING ? Section.Kind.FRESH_COPY : Section.Kind.NET_CHANGE;
+        baseKeysLeft = objects.size();
     }
 
     static NetChangePiece freshCopy(int share, ShareCopy base, Entries later) {
-        return new NetChangePiece(share, base.objects(), Tree.empty(), EVERYTHING, new FoldedChanges(later));
+        var nothing = new ResumePoint(share, List.of());
+        return new NetChangePiece(Section.Kind.FRESH_COPY, nothing, base.objects(), Tree.empty(), new FoldedChanges(later));
     }
 
     /** Is for a process whose view lies below the base. */
     static NetChangePiece since(long view, int share, ShareCopy base, Entries later) {
-        return new NetChangePiece(share, base.objects(), base.deletes(), view, new FoldedChanges(later));
+        return new NetChangePiece(Section.Kind.NET_CHANGE, allAt(view, share), base.objects(), base.deletes(), new FoldedChanges(later));
     }
 
-    /** Is for a process that has all that came before the changes. */
-    static NetChangePiece of(int share, FoldedChanges changes) {
-        return new NetChangePiece(share, Tree.empty(), Tree.empty(), 0, changes);
+    /** Is for a process that has kept a part of an earlier download. */
+    static NetChangePiece resumed(ResumePoint point, ShareCopy base, Entries later) {
+        return new NetChangePiece(Section.Kind.RESUMED_COPY, point, base.objects(), base.deletes(), new FoldedChanges(later));
+    }
+
+    /** Is for a process that has all that came before the changes. It knows no view, and so has no use for its resume points. */
+    static Piece of(int share, FoldedChanges changes) {
+        return new NetChangePiece(Section.Kind.NET_CHANGE, allAt(0, share), Tree.empty(), Tree.empty(), changes);
+    }
+
+    private static ResumePoint allAt(long view, int share) {
+        return new ResumePoint(share, List.of(new ResumePoint.Stretch(END, view)));
     }
 
     @Override
@@ -63,18 +82,18 @@ final class NetChangePiece implements Piece {
         for (; !done && room.work > 0 && changes.size() < room.bytes; room.work--) {
             done = !writeNextKey(changes);
         }
-        // Even an empty share needs its fresh copy, which drops what the process had.
-        if (changes.size() == 0 && !(done && kind == Section.Kind.FRESH_COPY)) {
+        // Even an empty share needs its fresh or resumed copy, which replaces what the process had.
+        if (changes.size() == 0 && !(done && kind != Section.Kind.NET_CHANGE)) {
             return null;
         }
-        var section = new Section(share, kind, changes.toSlice());
+        var section = new Section(share(), kind, changes.toSlice());
         kind = Section.Kind.NET_CHANGE;
         return section;
     }
 
     @Override
     public int share() {
-        return share;
+        return start.share();
     }
 
     @Override
@@ -87,40 +106,66 @@ final class NetChangePiece implements Piece {
         return later.heldBytes();
     }
 
-    /** The base's deletes go first, as a later change may bring the key back. Its objects and the later changes then go in key order. */
+    /** Returns about how many keys it has yet to go through. */
+    long keysLeft() {
+        return baseKeysLeft + later.keysLeft();
+    }
+
+    /** Returns where a process stands that has the section that was made last, given the frame's view. */
+    ResumePoint resumePoint(long view) {
+        Key next = nextKey();
+        return start.advancedTo(next == null ? END : next, view);
+    }
+
+    private @Nullable Key nextKey() {
+        return lower(lower(hasDeletes ? deletes.key() : null, hasObjects ? objects.key() : null), later.firstKey());
+    }
+
+    private static @Nullable Key lower(@Nullable Key one, @Nullable Key other) {
+        return one == null || (other != null && other.compareTo(one) < 0) ? other : one;
+    }
+
     private boolean writeNextKey(ByteWriter out) {
-        if (hasDeletes) {
-            if (deletes.time() > since) {
-                new Change.Delete(deletes.key()).write(out);
-            }
-            hasDeletes = deletes.next();
-            return true;
-        }
-        Key changed = later.firstKey();
-        if (changed == null && !hasObjects) {
+        Key key = nextKey();
+        if (key == null) {
             return false;
         }
-        int order = changed == null ? -1 : hasObjects ? objects.key().compareTo(changed) : 1;
-        byte[] object = order <= 0 && objects.time() > since ? objects.value() : null;
-        List<Change> changes = order >= 0 ? later.takeFirst() : List.of();
-        if (object != null || since == EVERYTHING) {
-            writeWhole(changes.isEmpty() ? objects.key() : changes.get(0).key(), object, changes, out);
-        } else {
-            // The process has the object as it is in the base.
-            changes.forEach(change -> change.write(out));
+        long lastWrite = 0;
+        byte[] object = null;
+        if (hasDeletes && deletes.key().equals(key)) {
+            lastWrite = deletes.time();
+            hasDeletes = deletes.next();
         }
-        hasObjects = order <= 0 ? objects.next() : hasObjects;
+        if (hasObjects && objects.key().equals(key)) {
+            lastWrite = Math.max(lastWrite, objects.time());
+            object = objects.value();
+            hasObjects = objects.next();
+            baseKeysLeft--;
+        }
+        long since = start.viewOf(key);
+        boolean hasItAsInBase = isExact && lastWrite <= since;
+        List<Change> changes = List.of();
+        if (key.equals(later.firstKey())) {
+            FoldedChanges.OfKey folded = later.takeFirst();
+            changes = folded.changes;
+            lastWrite = folded.time;
+        }
+        if (hasItAsInBase) {
+            changes.forEach(change -> change.write(out));
+        } else if (lastWrite > since) {
+            writeWhole(key, object, changes, since != ResumePoint.NO_VIEW, out);
+        }
         return true;
     }
 
-    private void writeWhole(Key key, byte @Nullable [] inBase, List<Change> changes, ByteWriter out) {
+    private static void writeWhole(Key key, byte @Nullable [] inBase, List<Change> changes, boolean mayHaveIt, ByteWriter out) {
         byte[] object = inBase;
         for (Change change : changes) {
             object = change.applyTo(object);
         }
         if (object != null) {
             new Change.Put(key, object).write(out);
-        } else if (since != EVERYTHING) {
+        } else if (mayHaveIt) {
             new Change.Delete(key).write(out);
         }
     }

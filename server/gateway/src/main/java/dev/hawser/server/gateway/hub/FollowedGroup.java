@@ -32,6 +32,9 @@ final class FollowedGroup {
     /** Each share is looked after once in so many ticks, and not all at the same one. */
     private static final int SWEEP_TICKS = 10;
 
+    /** While a share is downloaded slowly, its deletes are remembered so many times as long, unless memory is short. */
+    private static final int SLOW_DOWNLOAD_RETENTIONS = 10;
+
     /** A share that will be in the feed from a filter on, with what the hub has of it from its last group, if anything. */
     private record Awaited(
             ShareTap tap, long filter, @Nullable HeldShare resuming) {}
@@ -413,6 +416,12 @@ final class FollowedGroup {
         }
     }
 
+    /** A download that outlasts the deletes can only start again, whether it has been interrupted or not. */
+    private long deleteRetentionMicros(HeldShare share) {
+        long usualMicros = settings.deleteRetentionMicros();
+        return share.tap().hasHadSlowDownloadSince(closed.lowest() - usualMicros) ? SLOW_DOWNLOAD_RETENTIONS * usualMicros : usualMicros;
+    }
+
     private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory) {
         long keepIdleMicros = isShortOfMemory || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
@@ -421,7 +430,7 @@ final class FollowedGroup {
             return;
         }
         if (share.isLive()) {
-            long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : settings.deleteRetentionMicros());
+            long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : deleteRetentionMicros(share));
             folder.finishIfOvertaken(share, limitBytes);
             folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
         } else if (share.tap().lacksRoom()) {

@@ -30,6 +30,7 @@ public final class ShareTap {
     private volatile @Nullable ShareWindow window;
     private volatile long deletedAt = GroupProgress.UNKNOWN;
     private volatile boolean lacksRoom;
+    private volatile long slowDownloadAt = Long.MIN_VALUE;
 
     ShareTap(int share, GroupProgress progress, int move) {
         this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger());
@@ -139,6 +140,15 @@ public final class ShareTap {
 
     void setLacksRoom(boolean lacks) {
         lacksRoom = lacks;
+    }
+
+    /** Notes that a process is taking long to get the share, and will then need all the deletes that it has missed meanwhile. */
+    public void noteSlowDownload() {
+        slowDownloadAt = closed();
+    }
+
+    boolean hasHadSlowDownloadSince(long time) {
+        return slowDownloadAt >= time;
     }
 
     /** Undoes one {@link Hub#hold}. */

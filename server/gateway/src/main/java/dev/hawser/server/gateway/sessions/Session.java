@@ -83,6 +83,7 @@ final class Session implements Caller {
                 bookmarks,
                 hello.view(),
                 services.hold(shares, identity, hello.operator()),
+                hello.resumePoints(),
                 !shortcut);
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this);

@@ -1,0 +1,45 @@
+import { Moment } from '../connection/moment.js';
+import { MalformedError } from '../kernel/reader.js';
+import type { Tree } from '../kernel/tree.js';
+import { Writer } from '../kernel/writer.js';
+import { type ResumePoint, writeResumePoint } from '../wire/resume-point.js';
+
+/** What nobody has gone on with for so long is not worth its memory. */
+const KEPT_MS = 600_000;
+
+/**
+ * What has arrived of shares in frames that have not ended, so that a new session can go on from there. No snapshot ever shows it: it
+ * only saves the gateway from sending some of a later frame.
+ */
+export class Downloads {
+  readonly #byShare = new Map<number, { point: ResumePoint; tree: Tree; keptAt: Moment; reports: number }>();
+
+  keep(point: ResumePoint, tree: Tree): void {
+    const reports = (this.#byShare.get(point.share)?.reports ?? 0) + 1;
+    this.#byShare.set(point.share, { point, tree, keptAt: new Moment(), reports });
+  }
+
+  /** Returns as many points as fit in so many bytes. Those that were reported most often come first, as they are of the largest downloads. */
+  points(roomBytes: number): ResumePoint[] {
+    const measured = new Writer();
+    return [...this.#byShare.values()]
+      .sort((one, other) => other.reports - one.reports)
+      .map(({ point }) => point)
+      .filter((point) => writeResumePoint(measured, point).size <= roomBytes);
+  }
+
+  /** If it has been given up since the hello, the session ends, and the next one starts the download afresh. */
+  treeOf(share: number): Tree {
+    const kept = this.#byShare.get(share);
+    if (!kept) throw new MalformedError('it resumes a download that has been given up');
+    return kept.tree;
+  }
+
+  forget(share: number): void {
+    this.#byShare.delete(share);
+  }
+
+  forgetOld(): void {
+    for (const [share, { keptAt }] of this.#byShare) if (keptAt.elapsedMs() > KEPT_MS) this.forget(share);
+  }
+}
