@@ -1,6 +1,6 @@
 # Turns lose their place, and a long body its session, in TypeScript
 
-Reports: K43. Harm: broken promise. State: partly fixed.
+Reports: K43. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -9,14 +9,14 @@ Reports: K43. Harm: broken promise. State: partly fixed.
 **Cause.** A wait for a doubt dropped the rank. A slow call held its process's line. A body blocks the only thread, so no probe is sent.
 
 **Fix.** The rank is kept, and a call whose body took over 250 ms holds no line. A gateway counts a session's ten seconds of silence only from the end of its long turn.
-A body that has not said that it is long cannot be told from a dead process. After 10 s its process connects again, as after any pause, and sends the attempt there. It has no turn to lose by then.
-Keeping that session needs a thread of its own for the socket, which was not tried. A longer patience at the gateway would only move the limit.
+Any other body is announced: before the first one after each probe, the process says that it may be silent for as long as the call's deadline. Its turns still end after 1.5 s of silence.
+A body that runs until 10 s after its deadline, or for over ten minutes, still makes the process connect again, as any pause does. A thread of its own for the socket would avoid that, but could not use the application's `openSocket`.
 
-**Cost.** A process that dies in a long turn keeps its session until 10 s after the turn's lease.
+**Cost.** A process that dies in a long turn keeps its session until 10 s after the turn's lease. One that falls silent just after any body keeps it for that call's deadline longer, which is 20 s in all by default.
+The clients' protocol has `MayFallSilent`, and a process that runs bodies sends up to four more packets a second.
 
 **Test.** `kept-places.test.ts`, "a turn that meets a doubt keeps its place" and "a quick call does not wait in its process behind a slow one". `TurnTakingTest.aProcessMayBeSilentThroughItsLongTurnAndThenAsLongAsAnyOther`, and in
-`long-transactions.test.ts`, "a process keeps its session through a long body of over 10 s". All failed before their fixes. "a process keeps its session through a body of over 10 s" is expected to fail.
+`long-transactions.test.ts`, "a process keeps its session through a long body of over 10 s". All failed before their fixes, as did "a process keeps its session through a body of over 10 s".
+`TurnTakingTest.aProcessMayBeSilentForAsLongAsItHasAnnounced…` holds the gateway's side.
 
 **Review.** A second person put that expected failure [back](../changed-tests.md). The report speaks of any body of 10 s, and a Java process keeps its session through one.
-
-**For users.** In the TypeScript client, a body that runs for 10 s without saying that it is long makes the process connect again, after which the transaction goes on.

@@ -57,8 +57,7 @@ test('a process keeps its session through a long body of over 10 s, and one that
   expect(await unannounced.transact((tx) => [numbers.get(tx, 'planned'), numbers.get(tx, 'beside')])).toEqual([1, 1]);
 });
 
-// This is still open. See journal/bugs/turns-and-gateways-in-typescript.md.
-test.fails('a process keeps its session through a body of over 10 s', async () => {
+test('a process keeps its session through a body of over 10 s', async () => {
   const openSocket = vi.fn((url: string) => new WebSocket(url));
   const planner = await cluster.connect({ openSocket, shortcuts: 'never' });
   const numbers = (await planner.create('unannounced')).map<number>('numbers');

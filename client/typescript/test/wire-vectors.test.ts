@@ -92,6 +92,7 @@ const toGateway: ToGateway[] = [
   { kind: 'mayMove', gateways: ['127.0.0.1:7400'] },
   { kind: 'stay' },
   { kind: 'overloaded' },
+  { kind: 'mayFallSilent', micros: 70_000 },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },

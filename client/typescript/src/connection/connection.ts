@@ -60,6 +60,8 @@ const OLDEST_NEWS_OF_TIME_MS = 60_000;
 const MAX_NAMED_SHARES = 2048;
 /** Beside its bookmarks, a session's first message may have 16 KiB. */
 const HELLO_BYTES = 16_000;
+/** No gateway allows more. */
+const LONGEST_ANNOUNCED_SILENCE_MS = 600_000;
 
 /** Keeps a session with some gateway. The state follows how long none has answered, not whether a link is up. */
 export class Connection {
@@ -83,6 +85,8 @@ export class Connection {
   #onlyAsks = false;
   #cluster = 0n;
   #hasOverloadToReport = false;
+  /** What the gateway has been told since the last probe. */
+  #announcedSilenceMs = 0;
   #sessionToken = '';
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
@@ -278,7 +282,12 @@ export class Connection {
   #hello(): Uint8Array {
     this.#helloSentAt = new Moment();
     this.#sessionToken = this.tokens.current;
-    const hello = { kind: 'hello' as const, cluster: this.#cluster, token: this.#sessionToken, ...this.listener.holdings() };
+    const hello = {
+      kind: 'hello' as const,
+      cluster: this.#cluster,
+      token: this.#sessionToken,
+      ...this.listener.holdings(),
+    };
     const resumePoints = this.listener.resumePoints(HELLO_BYTES - encode(hello).length);
     return encode({ ...hello, bookmarks: this.bookmarks.all, resumePoints });
   }
@@ -313,6 +322,15 @@ export class Connection {
     this.#hasOverloadToReport = true;
   }
 
+  /** Must be called before the application gets the only thread for up to so long, or the gateway could take the process for dead. */
+  announceSilence(ms: number): void {
+    const allowedMs = Math.min(ms, LONGEST_ANNOUNCED_SILENCE_MS);
+    if (!this.#session?.isWelcomed || allowedMs <= this.#announcedSilenceMs) return;
+    this.#announcedSilenceMs = allowedMs;
+    this.send({ kind: 'mayFallSilent', micros: Math.ceil(allowedMs * 1000) });
+    this.#session.flush();
+  }
+
   /** Sends a probe ahead of the next tick, for a caller that waits for a fresh view. */
   probeEarly(): void {
     if (this.isUp && this.probes.msSinceLatest >= LEAST_PROBE_GAP_MS) this.#probe();
@@ -326,6 +344,7 @@ export class Connection {
     if (this.#session?.isWelcomed) this.#session.giveReceipt();
     if (this.#hasOverloadToReport) this.send({ kind: 'overloaded' });
     this.#hasOverloadToReport = false;
+    this.#announcedSilenceMs = 0;
     this.send({ kind: 'probe', number: this.probes.next() });
   }
 

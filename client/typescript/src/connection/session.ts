@@ -52,10 +52,10 @@ export class Session {
   }
 
   send(message: Uint8Array): void {
-    if (message.length >= FULL_PACKET_BYTES) this.#flush();
-    if (this.#outbox.size === 0) queueMicrotask(() => this.#flush());
+    if (message.length >= FULL_PACKET_BYTES) this.flush();
+    if (this.#outbox.size === 0) queueMicrotask(() => this.flush());
     this.#outbox.raw(message);
-    if (this.#outbox.size >= FULL_PACKET_BYTES) this.#flush();
+    if (this.#outbox.size >= FULL_PACKET_BYTES) this.flush();
   }
 
   /** The gateway sends frames only a little ahead of these, so that its replies do not queue behind them on a slow link. */
@@ -78,7 +78,8 @@ export class Session {
     else this.socket.close();
   }
 
-  #flush(): void {
+  /** Sends what is waiting at once, and not at the end of the task. */
+  flush(): void {
     if (this.#isClosed || this.#outbox.size === 0) return;
     const packet = this.#outbox.finish();
     this.#outbox = new Writer();

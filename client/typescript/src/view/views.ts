@@ -160,9 +160,9 @@ export class Views {
     if (view < this.receivedTime) throw new MalformedError(`the view goes back from ${this.receivedTime} to ${view}`);
     const copies = [...this.#staged].map(([id, { identity, tree }]) => new ShareCopy(id, identity, tree));
     for (const copy of copies) {
- this.#received.set(copy.id, copy);
- this.downloads.forget(copy.id);
- }
+      this.#received.set(copy.id, copy);
+      this.downloads.forget(copy.id);
+    }
     this.#copiesChanged ||= copies.length > 0;
     this.receivedTime = view;
     if (probeSentAt?.isAfter(this.#freshAt)) this.#freshAt = probeSentAt;

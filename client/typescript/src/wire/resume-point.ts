@@ -8,6 +8,9 @@ export interface ResumePoint {
 }
 
 /** The position is copied, since a view of the packet would keep all of it. */
-export const readResumePoint = (input: Reader): ResumePoint => ({ share: input.varint(), position: input.bytes().slice() });
+export const readResumePoint = (input: Reader): ResumePoint => ({
+  share: input.varint(),
+  position: input.bytes().slice(),
+});
 
 export const writeResumePoint = (out: Writer, { share, position }: ResumePoint) => out.varint(share).bytes(position);

@@ -51,6 +51,7 @@ export type ToGateway =
   | { kind: 'mayMove'; gateways: readonly string[] }
   | { kind: 'stay' }
   | { kind: 'overloaded' }
+  | { kind: 'mayFallSilent'; micros: number }
   | { kind: 'have'; view: number }
   | { kind: 'askExcerpt'; view: number }
   | { kind: 'hurry'; time: number }
@@ -128,6 +129,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(17);
     case 'overloaded':
       return out.byte(35);
+    case 'mayFallSilent':
+      return out.byte(43).varint(message.micros);
     case 'have':
       return out.byte(14).varint(message.view);
     case 'askExcerpt':

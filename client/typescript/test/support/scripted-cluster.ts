@@ -190,6 +190,8 @@ export function readSent(input: Reader) {
       return { kind: 'mayMove', gateways: input.list(() => input.string()) } as const;
     case 26:
       return { kind: 'receipt', bytes: input.varint() } as const;
+    case 43:
+      return { kind: 'mayFallSilent', micros: input.varint() } as const;
     case 35:
       return { kind: 'overloaded' } as const;
     default:

@@ -2,11 +2,10 @@ package dev.hawser.client.view;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.client.copy.Pages;
-import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.Share;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
@@ -14,6 +13,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -129,7 +129,8 @@ public final class Views {
                 adrift.add(share);
             }
         }
-        return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed).resuming(downloads.points(HELLO_BYTES - measured.size()));
+        return new ToGateway.Hello(ToGateway.VERSION, cluster, token, receivedTime, resumed)
+                .resuming(downloads.points(HELLO_BYTES - measured.size()));
     }
 
     public boolean holdsNothing() {

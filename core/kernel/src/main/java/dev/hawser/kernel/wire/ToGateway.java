@@ -249,6 +249,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Says that until its next probe the process may be silent for so much longer than usual, as its only thread is about to run a body. */
+    record MayFallSilent(long micros) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(43).writeVarint(micros);
+        }
+    }
+
     /** Replaces the session's token with a newer one of the same identity. */
     record Renew(String token) implements ToGateway {
         @Override
@@ -403,6 +411,7 @@ public sealed interface ToGateway extends Message {
             case 9 -> new Probe(in.readVarint());
             case 26 -> new Receipt(in.readVarint());
             case 35 -> new Overloaded();
+            case 43 -> new MayFallSilent(in.readVarint());
             case 10 -> new Renew(in.readString());
             case 50 -> new Confirm(Slice.of(in.readBytes()), readOrder(in.readByte(), in));
             case 51 -> new Keep(in.readInt(), in.readList(ByteReader::readString));

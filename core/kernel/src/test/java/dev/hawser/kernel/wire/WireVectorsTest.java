@@ -37,7 +37,8 @@ class WireVectorsTest {
     private static final Key OTHER = Key.of("b");
     private static final byte[] OBJECT = Fields.of("n", new byte[] {5});
     private static final List<Bookmark> BOOKMARKS = List.of(new Bookmark(0, -7, 2), new Bookmark(200, 9, TIME));
-    private static final List<ResumePoint> POINTS = List.of(new ResumePoint(7, List.of(new ResumePoint.Stretch(KEY, 5))));
+    private static final List<ResumePoint> POINTS =
+            List.of(new ResumePoint(7, List.of(new ResumePoint.Stretch(KEY, 5))));
     private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");
 
     @Test
@@ -85,7 +86,11 @@ class WireVectorsTest {
         messages.put(
                 "helloWithBookmarks",
                 new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)).with(BOOKMARKS));
-        messages.put("helloWithResumePoints", new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300)).with(BOOKMARKS).resuming(POINTS));
+        messages.put(
+                "helloWithResumePoints",
+                new ToGateway.Hello(ToGateway.VERSION, -42, "token", TIME, List.of(7, 300))
+                        .with(BOOKMARKS)
+                        .resuming(POINTS));
         messages.put("bookmarks", new ToGateway.Bookmarks(BOOKMARKS));
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
         messages.put("close", new ToGateway.Close(300));
@@ -108,6 +113,7 @@ class WireVectorsTest {
         messages.put("mayMove", new ToGateway.MayMove(List.of("127.0.0.1:7400")));
         messages.put("stay", new ToGateway.Stay());
         messages.put("overloaded", new ToGateway.Overloaded());
+        messages.put("mayFallSilent", new ToGateway.MayFallSilent(70_000));
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));

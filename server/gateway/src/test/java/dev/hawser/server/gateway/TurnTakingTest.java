@@ -220,6 +220,25 @@ class TurnTakingTest {
     }
 
     @Test
+    void aProcessMayBeSilentForAsLongAsItHasAnnouncedUntilItsNextProbe() {
+        var patient = new Scene(GatewaySettings.DEFAULT);
+        ScriptedProcess planner = patient.process(patient.yard);
+        ScriptedProcess done = patient.process(patient.yard);
+        for (ScriptedProcess each : List.of(planner, done)) {
+            each.stopProbing();
+            each.say(new ToGateway.MayFallSilent(Micros.ofSeconds(20)));
+        }
+        done.say(new ToGateway.Probe(1_000));
+
+        patient.runMillis(10_500);
+        assertThat(patient.report().sessions()).isOne();
+        patient.runMillis(19_000);
+        assertThat(patient.report().sessions()).isOne();
+        patient.runMillis(1_000);
+        assertThat(patient.report().sessions()).isZero();
+    }
+
+    @Test
     void givingUpOrDisconnectingEndsTheTurn() {
         process.say(new ToGateway.EndTurn(ask(process, 0, yard)));
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);

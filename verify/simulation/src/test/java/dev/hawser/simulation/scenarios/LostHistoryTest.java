@@ -2,7 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
@@ -28,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,7 +203,8 @@ class LostHistoryTest {
     void aDownloadDoesNotGoOnFromWhatWasLost(boolean hasMovedSince) {
         SimulatedClient office = connectWithABox();
         SharedMap<Integer, String> photos = office.share("yard").map("zz-photos", Integer.class, String.class);
-        await(office.hawser().runAsync(tx -> IntStream.range(0, 300).forEach(i -> photos.put(tx, i, "x".repeat(1_000)))));
+        await(office.hawser()
+                .runAsync(tx -> IntStream.range(0, 300).forEach(i -> photos.put(tx, i, "x".repeat(1_000)))));
         SimulatedClient cab = cluster.connect(List.of());
         cluster.links().throttle(cab.name(), 32_000);
         lose(Loss.FORCE, () -> {

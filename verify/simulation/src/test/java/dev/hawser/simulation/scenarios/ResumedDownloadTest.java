@@ -49,7 +49,8 @@ class ResumedDownloadTest {
         breakUntilDone(opening, 12, 5_000, () -> {});
 
         assertThat(opening).isCompleted();
-        assertThat(contents(cab, cab.hawser().snapshot())).isEqualTo(history.lastEntry().getValue());
+        assertThat(contents(cab, cab.hawser().snapshot()))
+                .isEqualTo(history.lastEntry().getValue());
     }
 
     @Test
@@ -85,9 +86,9 @@ class ResumedDownloadTest {
         var dice = new Dice(1);
 
         breakUntilDone(opening, 4, 90_000, () -> {
- story.passMillis(3_000);
- commit(tx -> items(office.share("share0")).delete(tx, dice.between(0, 699)));
- });
+            story.passMillis(3_000);
+            commit(tx -> items(office.share("share0")).delete(tx, dice.between(0, 699)));
+        });
 
         assertThat(opening).isCompleted();
     }
@@ -123,7 +124,8 @@ class ResumedDownloadTest {
         story.passMillis(3_000);
 
         assertThat(cab.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(2));
-        assertThat(items(cab.share("share1")).get(cab.hawser().snapshot(), 999)).isEqualTo(new Item(0, "x".repeat(999)));
+        assertThat(items(cab.share("share1")).get(cab.hawser().snapshot(), 999))
+                .isEqualTo(new Item(0, "x".repeat(999)));
     }
 
     @Test
@@ -149,15 +151,20 @@ class ResumedDownloadTest {
         List<Snapshot> seen = new ArrayList<>();
         cab.hawser().watch(cab.loop(), (snapshot, changes) -> seen.add(snapshot));
         List<Object> resumptions = new ArrayList<>();
-        story.cluster.links().setTap((from, to, fromProcess, packet) -> Wiretap.unpack(fromProcess, packet).stream()
-                .filter(message -> message instanceof ToProcess.FramePart part && part.section().kind() == Section.Kind.RESUMED_COPY)
-                .forEach(resumptions::add));
+        story.cluster
+                .links()
+                .setTap((from, to, fromProcess, packet) -> Wiretap.unpack(fromProcess, packet).stream()
+                        .filter(message -> message instanceof ToProcess.FramePart part
+                                && part.section().kind() == Section.Kind.RESUMED_COPY)
+                        .forEach(resumptions::add));
 
         var opening = cab.open(List.of("share0"));
         for (int round = 0; round < 40; round++) {
             opening = opening.isCompletedExceptionally() ? cab.open(List.of("share0")) : opening;
             boolean isAway = opening.isDone() && dice.chance(0.3);
-            Runnable mend = story.cluster.network().partition(host -> isAway && host.equals(cab.name()), SimulatedServer::isServer);
+            Runnable mend = story.cluster
+                    .network()
+                    .partition(host -> isAway && host.equals(cab.name()), SimulatedServer::isServer);
             changeSome(dice, isAway ? 200 : dice.between(1, 10));
             story.passMillis(isAway ? dice.oneOf(11_000, 11_000, 75_000) : 0);
             mend.run();
@@ -178,7 +185,9 @@ class ResumedDownloadTest {
             List<String> shares = cab.sharesIn(snapshot);
             var expected = new TreeMap<>(history.floorEntry(snapshot.time()).getValue());
             expected.keySet().removeIf(key -> shares.stream().noneMatch(key::startsWith));
-            assertThat(contents(cab, snapshot)).as("the view at %d", snapshot.time()).isEqualTo(expected);
+            assertThat(contents(cab, snapshot))
+                    .as("the view at %d", snapshot.time())
+                    .isEqualTo(expected);
         }
         assertThat(resumptions).isNotEmpty();
     }
@@ -198,7 +207,12 @@ class ResumedDownloadTest {
                 switch (again.between(0, 4)) {
                     case 0 -> items(share).delete(tx, key);
                     case 1 -> share.counter(again.pick(List.of("a", "z"))).add(tx, 1);
-                    case 2 -> items(share).put(tx, key, item == null ? new Item(0, "") : new Item(item.version() + 1, item.text()));
+                    case 2 ->
+                        items(share)
+                                .put(
+                                        tx,
+                                        key,
+                                        item == null ? new Item(0, "") : new Item(item.version() + 1, item.text()));
                     default -> items(share).put(tx, key, new Item(0, (again.between(100, 999) + " ").repeat(250)));
                 }
             }
@@ -215,7 +229,8 @@ class ResumedDownloadTest {
     }
 
     private void store(String share, int count, int bytes) {
-        commit(tx -> IntStream.range(0, count).forEach(key -> items(office.share(share)).put(tx, key, new Item(0, "x".repeat(bytes)))));
+        commit(tx -> IntStream.range(0, count)
+                .forEach(key -> items(office.share(share)).put(tx, key, new Item(0, "x".repeat(bytes)))));
     }
 
     private void commit(Consumer<Transaction> body) {
@@ -229,7 +244,9 @@ class ResumedDownloadTest {
         for (String name : client.sharesIn(snapshot)) {
             Share share = client.share(name);
             items(share).entries(snapshot).forEach((key, item) -> contents.put(name + "/" + key, item.hashCode()));
-            List.of("a", "z").forEach(counter -> contents.put(name + "/" + counter, share.counter(counter).get(snapshot)));
+            List.of("a", "z")
+                    .forEach(counter -> contents.put(
+                            name + "/" + counter, share.counter(counter).get(snapshot)));
         }
         return contents;
     }

@@ -51,8 +51,8 @@ final class FoldedChanges {
                 room.work -= WORK_PER_CHANGE + sizeOf(add(Change.read(entry))) / BYTES_PER_WORK;
             } else {
                 LogEntry next = LogEntry.read(log);
- entryTime = next.time();
- entry = next.changes().reader();
+                entryTime = next.time();
+                entry = next.changes().reader();
             }
         }
         return true;
@@ -69,8 +69,8 @@ final class FoldedChanges {
     }
 
     int keysLeft() {
- return byKey.size();
- }
+        return byKey.size();
+    }
 
     /** Returns the lowest key that has not been taken. */
     @Nullable
@@ -86,8 +86,8 @@ final class FoldedChanges {
 
     private Change add(Change next) {
         OfKey ofKey = byKey.computeIfAbsent(next.key(), key -> new OfKey());
- ofKey.time = entryTime;
- List<Change> changes = ofKey.changes;
+        ofKey.time = entryTime;
+        List<Change> changes = ofKey.changes;
         Change last = next;
         while (!changes.isEmpty()) {
             Change both = combine(changes.get(changes.size() - 1), last);

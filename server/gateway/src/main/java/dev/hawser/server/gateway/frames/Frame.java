@@ -1,11 +1,8 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.Entries;
@@ -17,7 +14,10 @@ import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,8 @@ final class Frame {
             long oldView = source.oldView();
             ShareWindow window = source.window();
             Entries entries = window.tail().through(view);
-            boolean needsAll = oldView == Capture.NO_COPY || oldView < window.base().horizon();
+            boolean needsAll =
+                    oldView == Capture.NO_COPY || oldView < window.base().horizon();
             ResumePoint point = needsAll || oldView < window.baseTime() ? resumePoints.apply(source.share()) : null;
             if (point != null && point.liesWithin(window.base().horizon(), view)) {
                 counts.netChanges++;
@@ -177,7 +178,9 @@ final class Frame {
     private void notePoint(NetChangePiece piece, Section section) {
         ResumePoint point = piece.resumePoint(view);
         bytesSincePoint += section.data().length();
-        if (piece.isDone() || untoldPoints.containsKey(piece.share()) || bytesSincePoint >= (long) BYTES_PER_POINT_BYTE * point.encodedBytes()) {
+        if (piece.isDone()
+                || untoldPoints.containsKey(piece.share())
+                || bytesSincePoint >= (long) BYTES_PER_POINT_BYTE * point.encodedBytes()) {
             untoldPoints.put(piece.share(), new ToProcess.Progress(piece.keysLeft(), point));
             bytesSincePoint = 0;
         }

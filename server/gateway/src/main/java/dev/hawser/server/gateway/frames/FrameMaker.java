@@ -1,10 +1,10 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.function.Function;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ final class FrameMaker {
             open.wantIfPast(routes, capture.lowest());
             return null;
         }
-        Frame frame = Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), resumePoints, counts);
+        Frame frame =
+                Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), resumePoints, counts);
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }
@@ -82,7 +83,11 @@ final class FrameMaker {
         if (capture == null || capture.highest() < capture.lowest()) {
             return null;
         }
-        return Frame.of(capture, Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())), share -> null, counts);
+        return Frame.of(
+                capture,
+                Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())),
+                share -> null,
+                counts);
     }
 
     /** Any time would be true, but one that no group has logged could hold up the next open. */

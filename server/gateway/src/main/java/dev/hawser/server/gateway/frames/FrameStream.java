@@ -1,12 +1,10 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.runtime.Micros;
-import java.util.HashMap;
-import java.util.Map;
-import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
@@ -19,7 +17,9 @@ import dev.hawser.server.gateway.safety.Capture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

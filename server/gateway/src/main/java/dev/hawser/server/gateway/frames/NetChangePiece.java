@@ -1,12 +1,12 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.shares.ShareCopy;
@@ -37,7 +37,8 @@ final class NetChangePiece implements Piece {
     private Section.Kind kind;
     private boolean done;
 
-    private NetChangePiece(Section.Kind kind, ResumePoint start, Tree<byte[]> objects, Tree<Boolean> deletes, FoldedChanges later) {
+    private NetChangePiece(
+            Section.Kind kind, ResumePoint start, Tree<byte[]> objects, Tree<Boolean> deletes, FoldedChanges later) {
         this.kind = kind;
         this.start = start;
         this.isExact = kind == Section.Kind.NET_CHANGE;
@@ -51,17 +52,20 @@ final class NetChangePiece implements Piece {
 
     static NetChangePiece freshCopy(int share, ShareCopy base, Entries later) {
         var nothing = new ResumePoint(share, List.of());
-        return new NetChangePiece(Section.Kind.FRESH_COPY, nothing, base.objects(), Tree.empty(), new FoldedChanges(later));
+        return new NetChangePiece(
+                Section.Kind.FRESH_COPY, nothing, base.objects(), Tree.empty(), new FoldedChanges(later));
     }
 
     /** Is for a process whose view lies below the base. */
     static NetChangePiece since(long view, int share, ShareCopy base, Entries later) {
-        return new NetChangePiece(Section.Kind.NET_CHANGE, allAt(view, share), base.objects(), base.deletes(), new FoldedChanges(later));
+        return new NetChangePiece(
+                Section.Kind.NET_CHANGE, allAt(view, share), base.objects(), base.deletes(), new FoldedChanges(later));
     }
 
     /** Is for a process that has kept a part of an earlier download. */
     static NetChangePiece resumed(ResumePoint point, ShareCopy base, Entries later) {
-        return new NetChangePiece(Section.Kind.RESUMED_COPY, point, base.objects(), base.deletes(), new FoldedChanges(later));
+        return new NetChangePiece(
+                Section.Kind.RESUMED_COPY, point, base.objects(), base.deletes(), new FoldedChanges(later));
     }
 
     /** Is for a process that has all that came before the changes. It knows no view, and so has no use for its resume points. */
@@ -158,7 +162,8 @@ final class NetChangePiece implements Piece {
         return true;
     }
 
-    private static void writeWhole(Key key, byte @Nullable [] inBase, List<Change> changes, boolean mayHaveIt, ByteWriter out) {
+    private static void writeWhole(
+            Key key, byte @Nullable [] inBase, List<Change> changes, boolean mayHaveIt, ByteWriter out) {
         byte[] object = inBase;
         for (Change change : changes) {
             object = change.applyTo(object);

@@ -419,7 +419,9 @@ final class FollowedGroup {
     /** A download that outlasts the deletes can only start again, whether it has been interrupted or not. */
     private long deleteRetentionMicros(HeldShare share) {
         long usualMicros = settings.deleteRetentionMicros();
-        return share.tap().hasHadSlowDownloadSince(closed.lowest() - usualMicros) ? SLOW_DOWNLOAD_RETENTIONS * usualMicros : usualMicros;
+        return share.tap().hasHadSlowDownloadSince(closed.lowest() - usualMicros)
+                ? SLOW_DOWNLOAD_RETENTIONS * usualMicros
+                : usualMicros;
     }
 
     private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory) {

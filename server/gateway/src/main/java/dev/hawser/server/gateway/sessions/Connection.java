@@ -64,7 +64,7 @@ final class Connection implements Link.Listener {
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
     private long silenceMicros;
 
-    /** How much of the silence lasted until the end of a long turn. In JavaScript, the body of such a turn silences its process. */
+    /** How much of the silence was announced, or lasted until the end of a long turn. In JavaScript, a body silences its process. */
     private long excusedMicros;
 
     Connection(long number, Services services, Link link, Consumer<Connection> onClosed) {
@@ -332,7 +332,7 @@ final class Connection implements Link.Listener {
         long patienceMicros = services.routes().silence().patienceMicros();
         if (!isSilent()) {
             excusedMicros = 0;
-        } else if (session != null && session.holdsLongTurn()) {
+        } else if (session != null && (session.holdsLongTurn() || silenceMicros <= session.announcedSilenceMicros())) {
             excusedMicros = silenceMicros;
         }
         if (silenceMicros - excusedMicros > (session == null ? patienceMicros : 2 * patienceMicros)) {

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class Session implements Caller {
     private static final int SHARES_PER_ITEM = 8;
 
+    /** A process that dies after announcing a silence keeps its session for so long. */
+    private static final long LONGEST_ANNOUNCED_SILENCE_MICROS = Micros.ofSeconds(600);
+
     private final Services services;
     private final Outlet outlet;
     private final String address;
@@ -48,6 +52,7 @@ final class Session implements Caller {
     private long identifiedAtMicros;
     private long pulsedAtMicros;
     private long overloadedUntilMicros = Long.MIN_VALUE;
+    private long announcedSilenceMicros;
     private boolean lacksShares;
     private List<String> outOfTouchTold = List.of();
     private boolean renewing;
@@ -102,8 +107,11 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
         } else if (message instanceof ToGateway.Probe probe) {
+            announcedSilenceMicros = 0;
             frames.probed(probe.number());
             pulse(probe.number());
+        } else if (message instanceof ToGateway.MayFallSilent notice) {
+            announcedSilenceMicros = Math.min(notice.micros(), LONGEST_ANNOUNCED_SILENCE_MICROS);
         } else if (message instanceof ToGateway.Receipt receipt) {
             frames.onReceipt(receipt.bytes());
         } else if (message instanceof ToGateway.Overloaded) {
@@ -298,6 +306,10 @@ final class Session implements Caller {
         referrals.close();
         frames.close();
         services.turns().endAll(turnTaker);
+    }
+
+    long announcedSilenceMicros() {
+        return announcedSilenceMicros;
     }
 
     boolean holdsLongTurn() {
