@@ -2,6 +2,8 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.Outcome;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
@@ -35,5 +37,27 @@ class RepeatedPartTest {
         story.passMillis(200);
 
         assertThat(replicatedBytes).hasValueLessThan(BYTES);
+    }
+
+    @Test
+    void aRepeatByTheGatewayThatAProcessHasLeftDoesNotTakeTheVoteFromItsNewOne() {
+        SimulatedServer former = story.gateway();
+        story.cluster.addServer(false, true).start();
+        story.cluster.awaitReady();
+        story.passMillis(2_000);
+        SimulatedClient sender = story.cluster.connect(story.cluster.newClient(0, List.of(former)), story.shares);
+        List<Runnable> parts = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        var lost = story.atStep(1, unused -> {});
+        var outcome = sender.hawser().runAsync(tx -> sender.share("share0").counter("moves").add(tx, 1));
+        assertThat(story.await(lost).from()).isEqualTo(former.id());
+
+        former.kill();
+        story.cluster.await(() -> parts.size() == 2, Micros.ofSeconds(5), () -> "the new gateway sends the part");
+        story.passMillis(1);
+        parts.get(0).run();
+        story.passMillis(50);
+
+        assertThat(outcome).isCompleted();
+        assertThat(parts).as("the parts that were sent").hasSize(2);
     }
 }

@@ -78,7 +78,7 @@ final class AttemptScheduler {
     void onValidate(Mailbox lane, ToGroup.Validate message) {
         Request known = unanswered.get(AttemptId.of(message.attempt()));
         if (known != null) {
-            known.lane = lane;
+            known.addLane(lane);
         } else if (tryHold(message.attempt())) {
             var request =
                     new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
@@ -303,7 +303,8 @@ final class AttemptScheduler {
         if (request.hasPartners()) {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
-        context.courier().send(request.lane, new ToLane.Voted(request.id, context.group(), vote));
+        var voted = new ToLane.Voted(request.id, context.group(), vote);
+        request.lanes.forEach(lane -> context.courier().send(lane, voted));
         if (vote instanceof Vote.No no) {
             hotObjects.lost(no.denial());
         }
@@ -323,7 +324,9 @@ final class AttemptScheduler {
         /** The request for a turn that it came under. A later one is its rerun's, after another group has denied it. */
         final int turnRequest;
 
-        Mailbox lane;
+        /** All that have asked. The last to ask may be one that the process has left. */
+        final List<Mailbox> lanes = new ArrayList<>(1);
+
         long waitingSinceMicros;
 
         /** The other groups' votes, if this one votes last. */
@@ -332,13 +335,19 @@ final class AttemptScheduler {
 
         Request(Mailbox lane, ToGroup.Validate message, int turnRequest, long arrivedAtMicros) {
             this.turnRequest = turnRequest;
-            this.lane = lane;
+            lanes.add(lane);
             this.groups = message.groups();
             this.attempt = message.attempt();
             this.movedIn = message.movedIn();
             this.after = message.after();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
+        }
+
+        void addLane(Mailbox lane) {
+            if (!lanes.contains(lane)) {
+                lanes.add(lane);
+            }
         }
 
         boolean hasPartners() {
