@@ -1,6 +1,6 @@
 # A client that breaks the rules for ids can spoil a commit of its own identity
 
-Reports: K41. Harm: security. State: partly fixed.
+Reports: K41. Harm: security. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -10,12 +10,13 @@ Reports: K41. Harm: security. State: partly fixed.
 
 **Fix.** The gateway makes a digest of the whole attempt, with the cluster's secret, and that is now a part of the attempt's name in votes, logs and ledgers. A group that has other work under the same id and number says no, so the honest call is refused as `INVALID`, and no commit is torn. Both clients encode an attempt once, so all its copies have one digest.
 
-An answer to `Resolve` still names only the attempt's number. A client asks for that by itself if a share was deleted while its verdict was missing, and then takes the forged commit for its own. That was not tried. Next, let it send the attempt along, so that the gateway can compare the digests.
+An answer to `Resolve` still named only the attempt's number. A client asks for that by itself if a share was deleted while its verdict was missing, and it took the forged commit for its own.
+Both clients now send a fingerprint of the attempt, from which the gateway makes the digest, and each group answers about that very attempt. The commit of other work settles nothing until all groups have answered, as the honest attempt may have committed elsewhere.
 
-**Cost.** One SHA-256 of each attempt in its gateway, which was not timed. An outcome takes four bytes more, about 11 in place of 7. The messages between servers, the log and checkpoints have changed. One forgery in four billion passes by chance.
+An application's own `resolve` is still about the id, and must be, since its answer is the same for all who ask. A fingerprint would protect nothing there: any process of the identity may adopt an id within the rules, and commit other work under it. The guide now says so.
 
-**Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` is expected to fail. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
+**Cost.** One SHA-256 of each attempt in its gateway, which was not timed, and a second one of 48 bytes. `Resolve` has a new form. An outcome takes four bytes more, about 11 in place of 7. The messages between servers, the log and checkpoints have changed. One forgery in four billion passes by chance.
 
-**Review.** A second person followed the digest through votes, withdrawals, rechecks and checkpoints, and found no way for two copies of one honest attempt to differ. 1,500 harsh seeds tore no commit.
+**Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` was the expected failure, and `aMinterThatHasToResolveItsAttemptFindsItsCommitBesideAForgedOneInAnotherGroup` fails if the first commit that is found settles the answer. The wire vectors hold both clients to one fingerprint. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
 
-**For users.** If a transaction's outcome has to be resolved, the answer may be about other work that a rule-breaking client of the same identity sent under its id, so give programs that do not trust each other different identities.
+**Review.** A second person followed the digest through votes, withdrawals, rechecks and checkpoints, and found no way for two copies of one honest attempt to differ. 1,500 harsh seeds tore no commit. That was before the fix of `Resolve`.

@@ -123,6 +123,15 @@ test('and does not take the commit of a process that has adopted its id for its 
   expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
 });
 
+test('nor that of other work under its own number, which the gateway tells apart by the fingerprint', async () => {
+  const { gateway, outcome } = await loseVerdict();
+  expect(gateway.sent('resolve')).toMatchObject([{ attempt: { number: 1, fingerprint: { length: 32 } } }]);
+
+  await gateway.resolved(2, 150, 0);
+
+  expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
+});
+
 test.for(['comes', 'is late'])(
   'a caller that is told of a deletion gets a new share when the notice %s',
   async (notice) => {

@@ -4,7 +4,7 @@ import { MalformedError } from '../src/kernel/reader.js';
 import { get } from '../src/kernel/tree.js';
 import { MAX_I64, MIN_I64 } from '../src/kernel/writer.js';
 import { Views } from '../src/view/views.js';
-import type { Part } from '../src/wire/attempt.js';
+import { fingerprintOf, type Part } from '../src/wire/attempt.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { decodePacket, type Incoming, type Problem, type ToProcess } from '../src/wire/to-process.js';
 
@@ -88,6 +88,15 @@ const toGateway: ToGateway[] = [
   },
   { kind: 'endTurn', id },
   { kind: 'resolve', request: 3, id },
+  {
+    kind: 'resolve',
+    request: 3,
+    id,
+    attempt: {
+      number: 2,
+      fingerprint: fingerprintOf({ id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts }),
+    },
+  },
   { kind: 'leave' },
   { kind: 'mayMove', gateways: ['127.0.0.1:7400'] },
   { kind: 'stay' },
@@ -146,6 +155,7 @@ test('every message to a gateway has the bytes that Java gives it', () => {
   const nameOf = (message: ToGateway) => {
     if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
+    if (message.kind === 'resolve' && message.attempt) return 'resolveAnAttempt';
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
   };
   const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);

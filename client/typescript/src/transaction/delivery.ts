@@ -82,7 +82,7 @@ export class Delivery {
     else this.answer = answer;
   }
 
-  /** Takes what resolving the id has told, which is as final as a verdict. Another attempt that has committed is an adopter's. */
+  /** Takes what resolving the id has told, which is as final as a verdict. Another attempt that has committed is an adopter's, or a forgery. */
   onResolved({ resolution, time, attempt }: Incoming<'resolved'>): void {
     const { id, number, rank } = this.attempt;
     if (resolution === 'expired') return;

@@ -1,6 +1,7 @@
+import { sha256 } from '@noble/hashes/sha2.js';
 import type { Key, Span } from '../kernel/keys.js';
 import type { Reader } from '../kernel/reader.js';
-import type { Writer } from '../kernel/writer.js';
+import { Writer } from '../kernel/writer.js';
 import { type Write, writeWrite } from '../kernel/writes.js';
 import { type TransactionId, writeId } from './id.js';
 
@@ -40,6 +41,11 @@ export interface Claim {
 export function writeAttempt(out: Writer, attempt: Attempt): Writer {
   writeId(out, attempt.id).varint(attempt.number).bigVarint(attempt.rank);
   return out.varint(attempt.snapshot).varint(attempt.heardThrough).list(attempt.parts, writePart);
+}
+
+/** Returns what names the attempt's work to a gateway, without sending it again. */
+export function fingerprintOf({ id, number, snapshot, parts }: Attempt): Uint8Array {
+  return sha256(writeId(new Writer(), id).varint(number).varint(snapshot).list(parts, writePart).finish());
 }
 
 export function writeClaim(out: Writer, claim: Claim): Writer {

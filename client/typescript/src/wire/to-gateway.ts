@@ -14,7 +14,7 @@ export type Question =
   | { kind: 'locate'; name: string }
   | { kind: 'keep'; names: readonly string[] }
   | { kind: 'delete'; share: number; absentName?: string }
-  | { kind: 'resolve'; id: TransactionId }
+  | { kind: 'resolve'; id: TransactionId; attempt?: { number: number; fingerprint: Uint8Array } }
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
   | { kind: 'admin'; command: string; json: string };
 
@@ -118,7 +118,8 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'endTurn':
       return writeId(out.byte(7), message.id);
     case 'resolve':
-      return writeId(out.byte(8).varint(message.request), message.id);
+      writeId(out.byte(message.attempt ? 71 : 8).varint(message.request), message.id);
+      return message.attempt ? out.varint(message.attempt.number).bytes(message.attempt.fingerprint) : out;
     case 'adopt':
       return writeId(out.byte(15).varint(message.request), message.id).i64(message.adopter);
     case 'leave':

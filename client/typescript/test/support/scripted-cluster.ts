@@ -174,6 +174,13 @@ export function readSent(input: Reader) {
       return { kind: 'endTurn', id: readId(input) } as const;
     case 8:
       return { kind: 'resolve', request: input.varint(), id: readId(input) } as const;
+    case 71:
+      return {
+        kind: 'resolve',
+        request: input.varint(),
+        id: readId(input),
+        attempt: { number: input.varint(), fingerprint: input.bytes() },
+      } as const;
     case 9:
       return { kind: 'probe', number: input.varint() } as const;
     case 10:

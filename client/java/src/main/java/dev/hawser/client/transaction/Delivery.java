@@ -1,5 +1,7 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.commit.Fingerprints;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.Outcome;
 import dev.hawser.Outcome.Visibility;
 import dev.hawser.client.connection.Requests;
@@ -64,8 +66,10 @@ final class Delivery {
     /** Asks what has become of an attempt of which no gateway will take another copy. If that fails, the deadline ends the call. */
     void resolve(Consumer<ToProcess.Resolved> onResolved) {
         if (resolution == null) {
+            Submission open = Objects.requireNonNull(submission);
+            Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt, open.message.length));
             resolution = calls.requests.send(
-                    number -> new ToGateway.Resolve(number, call.id),
+                    number -> new ToGateway.Resolve(number, call.id, open.attempt.number(), fingerprint),
                     ToProcess.Resolved.class,
                     onResolved,
                     problem -> {});

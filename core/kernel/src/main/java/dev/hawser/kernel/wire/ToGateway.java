@@ -217,11 +217,23 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /** Asks for the outcome of an id, and makes sure that it is final. */
-    record Resolve(int request, TxId id) implements ToGateway {
+    /**
+     * Asks for the outcome of an id, and makes sure that it is final.
+     *
+     * @param attempt the number of the one attempt whose commit counts as the asker's, or 0
+     * @param fingerprint that attempt's, as {@link dev.hawser.kernel.commit.Fingerprints} makes it
+     */
+    record Resolve(int request, TxId id, int attempt, Slice fingerprint) implements ToGateway {
+        public Resolve(int request, TxId id) {
+            this(request, id, 0, Slice.of(new byte[0]));
+        }
+
         @Override
         public void write(ByteWriter out) {
-            id.write(out.writeByte(8).writeVarint(request));
+            id.write(out.writeByte(attempt == 0 ? 8 : 71).writeVarint(request));
+            if (attempt != 0) {
+                out.writeVarint(attempt).writeSlice(fingerprint);
+            }
         }
     }
 
@@ -408,6 +420,7 @@ public sealed interface ToGateway extends Message {
                         in.readList(Claim::read));
             case 7 -> new EndTurn(TxId.read(in));
             case 8 -> new Resolve(in.readInt(), TxId.read(in));
+            case 71 -> new Resolve(in.readInt(), TxId.read(in), in.readInt(), Slice.of(in.readBytes()));
             case 9 -> new Probe(in.readVarint());
             case 26 -> new Receipt(in.readVarint());
             case 35 -> new Overloaded();

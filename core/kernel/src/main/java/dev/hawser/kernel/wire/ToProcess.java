@@ -191,7 +191,7 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Answers {@code Resolve}. The time and the number are those of the attempt that committed, or 0. */
+    /** Answers {@code Resolve}. The time and the number are those of the attempt that committed, or 0. The number is also 0 if that is not the attempt that was asked about. */
     record Resolved(int request, Resolution resolution, long time, int attempt) implements ToProcess {
         @Override
         public void write(ByteWriter out) {

@@ -2,6 +2,7 @@ package dev.hawser.kernel.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -106,6 +107,8 @@ class WireVectorsTest {
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
+        Slice fingerprint = Slice.of(new Fingerprints().of(attemptWithEverything(), 100));
+        messages.put("resolveAnAttempt", new ToGateway.Resolve(3, ID, 2, fingerprint));
         messages.put("probe", new ToGateway.Probe(128));
         messages.put("renew", new ToGateway.Renew("newer"));
         messages.put("admin", new ToGateway.Admin(4, "status", "{}"));

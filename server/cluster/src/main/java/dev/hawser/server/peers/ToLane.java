@@ -28,19 +28,16 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** Answers the {@code Fence} with the same id and adopter. The time and the number are those of the attempt that committed, or 0. */
-    record Fenced(TxId id, int group, Finding finding, long time, int attempt, long adopter) implements ToLane {
+    /** Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0. */
+    record Fenced(Question question, int group, Finding finding, long time, int attempt) implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
-            this(id, group, finding, time, attempt, 0);
+            this(Question.about(id), group, finding, time, attempt);
         }
 
         @Override
         public void write(ByteWriter out) {
-            id.write(out.writeByte(adopter == 0 ? 2 : 6));
+            question.write(out.writeByte(2));
             out.writeVarint(group).writeEnum(finding).writeVarint(time).writeVarint(attempt);
-            if (adopter != 0) {
-                out.writeLong(adopter);
-            }
         }
     }
 
@@ -120,7 +117,9 @@ public sealed interface ToLane extends Message {
         /** It was born below the floor, and there is no record of a commit. */
         EXPIRED,
         /** The adopter who asks comes too late: another has the id, or it has been resolved. */
-        TAKEN
+        TAKEN,
+        /** The attempt that was asked about has not committed here, and never will, but other work has under its id. */
+        OTHER_WORK
     }
 
     static ToLane read(ByteReader in) {
@@ -128,18 +127,10 @@ public sealed interface ToLane extends Message {
         return switch (kind) {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
             case 2 ->
-                new Fenced(TxId.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
+                new Fenced(Question.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
-            case 6 ->
-                new Fenced(
-                        TxId.read(in),
-                        in.readInt(),
-                        in.readEnum(Finding.values()),
-                        in.readVarint(),
-                        in.readInt(),
-                        in.readLong());
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * yes from every group that it touches. So once each group has fenced the id and has nothing undecided of it, either some group has
  * the commit on record, or there is none and never will be. A group that may have forgotten so old a record says so, and the
  * answer is then that the id has expired, never that nothing was written.
+ *
+ * <p>If the question is about one attempt, the commit of other work under its id settles nothing, since the attempt may have committed in
+ * other groups.
  */
 public final class Findings {
     /**
@@ -26,9 +29,10 @@ public final class Findings {
 
     private final TreeSet<Integer> awaited = new TreeSet<>();
     private boolean mayBeForgotten;
+    private long otherWorkTime;
     private @Nullable Outcome known;
 
-    /** The outcome of an id. The time and the number are those of the attempt that committed, or 0. */
+    /** The outcome of an id. The time and the number are those of the attempt that committed, or 0. The number is also 0 if that is not the attempt that was asked about. */
     public record Outcome(Resolution resolution, long time, int attempt) {}
 
     /**
@@ -55,6 +59,8 @@ public final class Findings {
         } else if (fenced.finding() == ToLane.Finding.TAKEN) {
             // Only an adopter hears this, and to it any answer but "nothing written" is a no.
             known = new Outcome(Resolution.EXPIRED, 0, 0);
+        } else if (fenced.finding() == ToLane.Finding.OTHER_WORK) {
+            otherWorkTime = Math.max(otherWorkTime, fenced.time());
         }
         mayBeForgotten |= fenced.finding() == ToLane.Finding.EXPIRED;
         return true;
@@ -70,6 +76,9 @@ public final class Findings {
         if (known != null || !awaited.isEmpty()) {
             return known;
         }
-        return new Outcome(mayBeForgotten ? Resolution.EXPIRED : Resolution.NOTHING_WRITTEN, 0, 0);
+        if (mayBeForgotten) {
+            return new Outcome(Resolution.EXPIRED, 0, 0);
+        }
+        return new Outcome(otherWorkTime > 0 ? Resolution.COMMITTED : Resolution.NOTHING_WRITTEN, otherWorkTime, 0);
     }
 }

@@ -2,6 +2,8 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
@@ -20,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of all the uses of one id, at most one commits, and whole. A client that breaks the rules harms nobody else. */
 class ReusedIdTest {
@@ -180,9 +181,6 @@ class ReusedIdTest {
 
     /** The gateway refuses the second copy, as its share is gone, and the client then asks what became of the first. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-forged-attempt-under-an-honest-id.md",
-            withExceptions = AssertionError.class)
     void norDoesItPassForThatCommitWhenTheMinterHasToResolveIt() {
         Forgery forgery = story.await(second.prepareForgery(List.of("share1")));
         story.await(forgery.submit(id, "forged"));
@@ -195,6 +193,30 @@ class ReusedIdTest {
         story.gateway().start();
 
         assertThat(story.await(use)).isNotInstanceOf(Outcome.Committed.class);
+        assertRefused(use);
+    }
+
+    @Test
+    void aMinterThatHasToResolveItsAttemptFindsItsCommitBesideAForgedOneInAnotherGroup() {
+        Forgery forgery = story.await(second.prepareForgery(List.of("share0")));
+        var forged = (ToProcess.Committed) story.await(forgery.submit(id, "forged"));
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
+        var use = count(first, "share1", "share2");
+        story.passMillis(50);
+        story.await(second.hawser().deleteAsync("share2"));
+        Runnable mend = Wiretap.lose(
+                story.cluster,
+                (to, message) -> message instanceof ToLane.Fenced fenced && fenced.time() > forged.time());
+
+        story.gateway().kill();
+        story.gateway().start();
+        story.passMillis(4_000);
+        mend.run();
+
+        assertThat(story.await(use))
+                .isInstanceOfSatisfying(
+                        Outcome.Committed.class,
+                        committed -> assertThat(committed.time()).isGreaterThan(forged.time()));
     }
 
     private void assertRefused(CompletableFuture<?> use) {

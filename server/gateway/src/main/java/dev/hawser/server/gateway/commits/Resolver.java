@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Question;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
@@ -43,6 +46,7 @@ public final class Resolver {
     private final Routes routes;
     private final TimeRounds rounds;
     private final Catalog catalog;
+    private final Digests digests;
     private final Map<Question, Inquiry> inquiries = new HashMap<>();
 
     /** Those that the directory has fenced, and that wait to be pursued. */
@@ -50,24 +54,25 @@ public final class Resolver {
 
     private final Set<Inquiry> pursued = new LinkedHashSet<>();
 
-    /** The adopter is 0 for a resolution. */
-    private record Question(TxId id, long adopter) {}
-
     public Resolver(Routes routes, TimeRounds rounds, Catalog catalog) {
         this.routes = routes;
         this.rounds = rounds;
         this.catalog = catalog;
+        this.digests = new Digests(catalog);
     }
 
     /** Answers on the lane's loop, and within some seconds. */
-    public void resolve(TxId id, Answer<Outcome> answer) {
-        inquire(new Question(id, 0), answer);
+    public void resolve(ToGateway.Resolve resolve, Answer<Outcome> answer) {
+        Question question = resolve.attempt() == 0
+                ? Question.about(resolve.id())
+                : Question.about(new AttemptId(resolve.id(), resolve.attempt(), digests.of(resolve.fingerprint())));
+        inquire(question, answer);
     }
 
     /** Answers whether the adopter now has the sole use of the id. */
     public void adopt(TxId id, long adopter, Answer<Boolean> answer) {
         inquire(
-                new Question(id, adopter),
+                Question.ofAdopter(id, adopter),
                 Answer.of(outcome -> answer.accept(outcome.resolution() == Resolution.NOTHING_WRITTEN), answer::fail));
     }
 
@@ -80,7 +85,7 @@ public final class Resolver {
     }
 
     public void take(Fenced fenced) {
-        Inquiry inquiry = inquiries.get(new Question(fenced.id(), fenced.adopter()));
+        Inquiry inquiry = inquiries.get(fenced.question());
         if (inquiry != null) {
             inquiry.take(fenced);
         }
@@ -118,6 +123,7 @@ public final class Resolver {
     private final class Inquiry {
         final List<Answer<Outcome>> answers = new ArrayList<>(1);
 
+        private final Question question;
         private final TxId id;
         private final long adopter;
         private @Nullable Findings findings;
@@ -127,6 +133,7 @@ public final class Resolver {
         private Timer timeWait = Timer.NONE;
 
         Inquiry(Question question) {
+            this.question = question;
             this.id = question.id();
             this.adopter = question.adopter();
         }
@@ -177,7 +184,7 @@ public final class Resolver {
 
         void ask(int group) {
             if (adopter == 0 || group == ARBITER || !awaited().contains(ARBITER)) {
-                routes.send(group, new ToGroup.Fence(routes.lane(), id, adopter));
+                routes.send(group, new ToGroup.Fence(routes.lane(), question));
             }
         }
 
@@ -195,7 +202,7 @@ public final class Resolver {
 
         private void end() {
             timeWait.cancel();
-            inquiries.remove(new Question(id, adopter));
+            inquiries.remove(question);
             pursued.remove(this);
             pursueMore();
         }

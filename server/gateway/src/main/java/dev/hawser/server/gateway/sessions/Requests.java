@@ -223,7 +223,7 @@ final class Requests {
                 : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
         Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
         if (admitFence(resolve.request(), bytes, problem)) {
-            services.resolver().resolve(resolve.id(), answer(resolve.request(), bytes, outcome -> {
+            services.resolver().resolve(resolve, answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(
                         resolve.request(), outcome.resolution(), outcome.time(), outcome.attempt()));
                 frames.hurry(outcome.time());

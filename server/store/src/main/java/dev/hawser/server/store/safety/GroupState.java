@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.server.peers.Question;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
@@ -201,8 +202,13 @@ public final class GroupState {
         return ledger.voteOn(attempt);
     }
 
-    /** Tells what became of an id, which must have been fenced: for that adopter, or with 0, for good. */
-    public ToLane.Fenced findingOn(TxId id, long adopter, int group) {
+    /** Tells what became of an id, which must have been fenced: for the question's adopter, or without one, for good. */
+    public ToLane.Fenced findingOn(Question question, int group) {
+        if (question.attempt() != null) {
+            return findingOn(question.attempt(), group);
+        }
+        TxId id = question.id();
+        long adopter = question.adopter();
         long time = ledger.commitTimeOf(id);
         ToLane.Finding finding;
         if (time > 0) {
@@ -214,6 +220,24 @@ public final class GroupState {
         } else {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(id, group, finding, time, ledger.committedAttemptOf(id), adopter);
+        return new ToLane.Fenced(question, group, finding, time, ledger.committedAttemptOf(id));
+    }
+
+    /** A client that breaks the rules for ids can have other work commit under the id, even beside this attempt. */
+    private ToLane.Fenced findingOn(AttemptId attempt, int group) {
+        Question question = Question.about(attempt);
+        if (voteOn(attempt) instanceof Vote.Committed committed) {
+            return new ToLane.Fenced(question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number());
+        }
+        long othersTime = ledger.commitTimeOf(attempt.id());
+        ToLane.Finding finding;
+        if (undecided.hasAttemptOf(attempt.id())) {
+            finding = ToLane.Finding.UNDECIDED;
+        } else if (attempt.id().birth() < ledger.floor()) {
+            finding = ToLane.Finding.EXPIRED;
+        } else {
+            finding = othersTime > 0 ? ToLane.Finding.OTHER_WORK : ToLane.Finding.NOTHING;
+        }
+        return new ToLane.Fenced(question, group, finding, othersTime, 0);
     }
 }
