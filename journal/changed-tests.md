@@ -28,6 +28,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. A third person, by reading the final form: it is looser in one point, and rightly. On the old heap nothing is demanded of the delete, as deletes that are always taken leave history without a bound. The load, the 500 bursts and all other checks there are the old ones, and the run on 4 MB is stricter. No form of this story has bounded the overshoot on the old heap. |
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. | That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. | Sound, by a second person's reading. They still forbid an expired id. They no longer demand that an id can be had after a long pause, which is the fix's recorded cost. |
+| `LimitsTest`, three tests of the ration of resolves | They counted the resolves that a gateway took. They now count those for which it asks the groups to keep a record, with the same limits, since [the others](bugs/a-full-cluster-lets-outcomes-expire-unasked.md) are answered too. | Not yet checked by a second person. |
 
 ## As strict
 

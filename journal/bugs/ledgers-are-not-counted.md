@@ -15,7 +15,7 @@ A group also keeps the ages of its outcomes in its state (`Ages`). Their clock a
 The check of the promises then showed that a token without rights could fill that room with resolves, and so stop everybody's writes for an hour. An identity that may write nothing now has a small ration of resolves and adoptions, which a new connection does not renew. One that may write can still fill the cluster, with history as with data, since Hawser has no quotas.
 
 **Cost.** A cluster whose heap is too small for an hour of its outcomes now refuses writes as `OVERLOADED`, where it used to die. That lasts until outcomes expire, which they do only while all groups are up. Heartbeats have four more levels of fullness. The logged ages change the message `Aged`, the log's commands and the header of a checkpoint.
-At the last level only admins can resolve ids, and only a few, while outcomes must go on ageing, or the cluster could not recover.
+At the last level only admins could resolve ids, and only a few, which [has been mended](a-full-cluster-lets-outcomes-expire-unasked.md).
 
 **Test.** `BoundedMemoryTest.steadyOverwritesAreRefusedBeforeTheirOutcomesFillTheHeapAndAreTakenAgainOnceThoseExpire` and `theOutcomesOfManyShortConnectionsAreCounted`, which both failed without the fix, as did `LimitsTest.anIdentityThatMayWriteNothingLeavesFewFencesHoweverOftenItConnects`. `DeletedShareTest.sharesThatComeAndGoLeaveNothingInStoresOrGateways` now leaves history out of the bytes that it compares, as the outcomes of its commits must stay. They were never in those bytes before.
 
@@ -30,4 +30,4 @@ The story of steady overwrites has a larger heap now, and [the list of changed t
 A third person read the logged ages for restarts, new leaders, outages, fast clocks, restores and forces, and found no way to forget an outcome early. Their one story, of power cuts while no gateway is up, passes. Forces and restores were only read.
 Three real servers of 256 MB took 34,432 short connections, then refused writes at 60.5%, and lived until the run ended after 640 s. The token without rights added 1 MB in 6,011 sessions.
 The last limits did not hold. One writer could use up the room for everybody's resolves, an admin's too, and a burst of ordinary writes could pass that limit on a tiny heap. A token without rights had its ration on every gateway thread and in every group, which by arithmetic could overfill a heap of 2 GB under many groups.
-Now a resolve costs an identity more of its ration as memory gets short (`FullHeaps.priceOfFence`), and an admin can always resolve a few. Three tests in `LimitsTest` failed before that. The cost is that processes which share an identity resolve slowly once history is 5% over its limit.
+Now a resolve costs an identity more of its ration as memory gets short (`FullHeaps.priceOfFence`), and an admin can always resolve a few. Three tests in `LimitsTest` failed before that. Processes which share an identity then resolved slowly once history was 5% over its limit, until that same mending.

@@ -12,6 +12,6 @@ public enum AbortReason {
     NOTHING_CHANGED,
     /** It needed an object whose latest commit stayed in doubt until the deadline. */
     IN_DOUBT,
-    /** {@link Hawser#resolve} was called for it before it could commit. */
+    /** {@link Hawser#resolve} was called for it before it could commit, or, while the cluster's memory was overfull, for a younger id of its identity. */
     FENCED
 }

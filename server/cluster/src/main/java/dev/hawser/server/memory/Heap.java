@@ -68,7 +68,7 @@ public final class Heap {
         EXHAUSTED,
         /** Nobody may delete. What room is left is for resolves. */
         ONLY_RESOLVES,
-        /** Nothing is taken that leaves history, but for a few resolves of admins. */
+        /** Nothing is taken that leaves history, but for a few resolves of admins. Others resolve without leaving any. */
         CLOSED;
 
         public boolean isAtLeast(Level other) {
@@ -107,8 +107,7 @@ public final class Heap {
                 case FULL -> "so writes that would grow the data are refused";
                 case OVERFULL -> "so all writes but deletes are refused";
                 case EXHAUSTED -> "so all writes but the deletes of admins are refused";
-                case ONLY_RESOLVES -> "so all writes are refused";
-                case CLOSED -> "so all writes and nearly all resolves are refused";
+                case ONLY_RESOLVES, CLOSED -> "so all writes are refused";
             };
             String history = percentOf(historyBytes) < HISTORY_PERCENT
                     ? ""

@@ -2,6 +2,8 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -258,17 +260,35 @@ class LimitsTest {
         assertThat(resolvesTaken("operator", 7, Right.ADMIN)).isBetween(1, 10);
     }
 
-    /** Has a new identity ask about 300 ids, each in a session of its own. */
+    @ParameterizedTest
+    @EnumSource(names = {"EXHAUSTED", "ONLY_RESOLVES", "CLOSED"})
+    void aWriterCanResolveAllItsOwnIdsHoweverFullTheHeapsAre(Heap.Level level) {
+        scene.heap.setClusterLevel(level);
+
+        assertThat(fencesSent("crane", 6, Right.WRITE, 6)).hasSize(300);
+    }
+
+    @Test
+    void nobodyShutsTheOlderIdsOfAnotherIdentity() {
+        scene.heap.setClusterLevel(Heap.Level.CLOSED);
+
+        assertThat(fencesSent("operator", 7, Right.ADMIN, 6)).isNotEmpty().noneMatch(ToGroup.Fence::isWide);
+    }
+
+    /** Counts those of the identity's resolves of which the groups must keep a record. */
     private int resolvesTaken(String name, int owner, Right right) {
+        return (int) fencesSent(name, owner, right, owner).stream().filter(fence -> !fence.isWide()).count();
+    }
+
+    /** Has a new identity ask about 300 ids, each in a session of its own. */
+    private List<ToGroup.Fence> fencesSent(String name, int owner, Right right, int ownerOfIds) {
         scene.identities.put(name, new Identity(name, owner, Identity.FOREVER, List.of(new Grant(right, "*"))));
-        int taken = 0;
         for (int session = 0; session < 300; session++) {
             ScriptedProcess asker = scene.processAs(name);
-            asker.say(new ToGateway.Resolve(1, new TxId(owner, 100 + session, 1)));
-            taken += asker.take(ToProcess.Failed.class).isEmpty() ? 1 : 0;
+            asker.say(new ToGateway.Resolve(1, new TxId(ownerOfIds, 100 + session, 1)));
             asker.disconnect();
         }
-        return taken;
+        return scene.first.take(ToGroup.Fence.class);
     }
 
     @Test

@@ -3,6 +3,9 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.memory.Heap;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.SharedCounter;
@@ -254,6 +257,34 @@ class BoundedMemoryTest {
         }
 
         assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3);
+    }
+
+    @Test
+    void idsAreStillResolvedForGoodWhenThereIsNoRoomForTheirFences() {
+        var story = new Scenario(small());
+        int heapBytes = 256 << 10;
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0), heapBytes);
+        SimulatedClient office = story.connect();
+        SharedCounter moves = office.share("share0").counter("moves");
+        TransactionId committed = run(story, office, tx -> moves.add(tx, 1)).id();
+        List<Runnable> parts = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        TransactionId unknown = run(story, office, tx -> moves.add(tx, 1)).id();
+
+        for (int origin = 1; origin <= 1_000; origin++) {
+            var other = new TransactionId(committed.owner(), origin, committed.birth());
+            assertThat(story.await(office.hawser().resolveAsync(other))).isInstanceOf(Resolution.NothingWritten.class);
+            story.passMillis(50);
+        }
+        assertThat(story.await(store.report()).heap().level()).isEqualTo(Heap.Level.CLOSED);
+        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3);
+
+        assertThat(story.await(office.hawser().resolveAsync(committed))).isInstanceOf(Resolution.Committed.class);
+        assertThat(story.await(office.hawser().resolveAsync(unknown))).isInstanceOf(Resolution.NothingWritten.class);
+        shrinkHeap(story, store, HEAP_BYTES);
+        parts.get(0).run();
+        story.passMillis(1_000);
+        assertThat(moves.get(office.hawser().snapshot())).isEqualTo(1);
     }
 
     @Test

@@ -61,23 +61,24 @@ public final class Resolver {
         this.digests = new Digests(catalog);
     }
 
-    /** Answers on the lane's loop, and within some seconds. */
-    public void resolve(ToGateway.Resolve resolve, Answer<Outcome> answer) {
+    /** Answers on the lane's loop, and within some seconds. See {@link ToGroup.Fence} for wide fences. */
+    public void resolve(ToGateway.Resolve resolve, boolean isWide, Answer<Outcome> answer) {
         Question question = resolve.attempt() == 0
                 ? Question.about(resolve.id())
                 : Question.about(new AttemptId(resolve.id(), resolve.attempt(), digests.of(resolve.fingerprint())));
-        inquire(question, answer);
+        inquire(question, isWide, answer);
     }
 
     /** Answers whether the adopter now has the sole use of the id. */
     public void adopt(TxId id, long adopter, Answer<Boolean> answer) {
         inquire(
                 Question.ofAdopter(id, adopter),
+                false,
                 Answer.of(outcome -> answer.accept(outcome.resolution() == Resolution.NOTHING_WRITTEN), answer::fail));
     }
 
-    private void inquire(Question question, Answer<Outcome> answer) {
-        Inquiry inquiry = inquiries.computeIfAbsent(question, Inquiry::new);
+    private void inquire(Question question, boolean isWide, Answer<Outcome> answer) {
+        Inquiry inquiry = inquiries.computeIfAbsent(question, unused -> new Inquiry(question, isWide));
         inquiry.answers.add(answer);
         if (inquiry.answers.size() == 1) {
             catalog.fence(question.id(), routes.loop(), Answer.of(inquiry::onFencedInDirectory, inquiry::fail));
@@ -124,6 +125,7 @@ public final class Resolver {
         final List<Answer<Outcome>> answers = new ArrayList<>(1);
 
         private final Question question;
+        private final boolean isWide;
         private final TxId id;
         private final long adopter;
         private @Nullable Findings findings;
@@ -132,8 +134,9 @@ public final class Resolver {
         private boolean concluded;
         private Timer timeWait = Timer.NONE;
 
-        Inquiry(Question question) {
+        Inquiry(Question question, boolean isWide) {
             this.question = question;
+            this.isWide = isWide;
             this.id = question.id();
             this.adopter = question.adopter();
         }
@@ -184,7 +187,7 @@ public final class Resolver {
 
         void ask(int group) {
             if (adopter == 0 || group == ARBITER || !awaited().contains(ARBITER)) {
-                routes.send(group, new ToGroup.Fence(routes.lane(), question));
+                routes.send(group, new ToGroup.Fence(routes.lane(), question, isWide));
             }
         }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
@@ -46,10 +47,20 @@ final class FullHeaps {
         return onlyDeletes && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
     }
 
-    /** Returns why the identity may not resolve or adopt any id now, or null. */
+    /** Returns why the groups may keep no record of any id that the identity resolves or adopts now, or null. */
     @Nullable
     Problem problemWithFence(Identity identity) {
         return heap.clusterLevel() == Heap.Level.CLOSED && !identity.isAdmin() ? NO_ROOM : null;
+    }
+
+    /**
+     * Tells whether an id for whose fence there is no room may be resolved by shutting all the older ids of its owner too. That waits until
+     * the identity's writes are refused anyway, and nobody may do it to another.
+     */
+    boolean allowsWideFence(Identity identity, TxId id) {
+        return id.owner() == identity.owner()
+                && identity.mayWriteSomewhere()
+                && heap.clusterLevel().isAtLeast(Heap.Level.EXHAUSTED);
     }
 
     /**

@@ -222,8 +222,10 @@ final class Requests {
                 ? null
                 : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
         Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
-        if (admitFence(resolve.request(), bytes, problem)) {
-            services.resolver().resolve(resolve, answer(resolve.request(), bytes, outcome -> {
+        Problem lackOfRoom = problem == null ? chargeFence() : null;
+        boolean isWide = lackOfRoom != null && services.fullHeaps().allowsWideFence(identity, resolve.id());
+        if (admit(resolve.request(), bytes, problem != null || isWide ? problem : lackOfRoom)) {
+            services.resolver().resolve(resolve, isWide, answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(
                         resolve.request(), outcome.resolution(), outcome.time(), outcome.attempt()));
                 frames.hurry(outcome.time());
@@ -239,7 +241,7 @@ final class Requests {
         } else if (!origins.admit(adopt.id())) {
             problem = Origins.TOO_MANY;
         }
-        if (admitFence(adopt.request(), bytes, problem)) {
+        if (admit(adopt.request(), bytes, problem != null ? problem : chargeFence())) {
             services.resolver().adopt(adopt.id(), adopt.adopter(), answer(adopt.request(), bytes, adopted -> {
                 caller.send(
                         adopted
@@ -249,12 +251,12 @@ final class Requests {
         }
     }
 
-    private boolean admitFence(int request, int bytes, @Nullable Problem problem) {
+    /** Returns why the groups may not keep a record of one more id for this identity, or null. */
+    private @Nullable Problem chargeFence() {
         Identity identity = caller.identity();
-        Problem refusal = problem != null ? problem : services.fullHeaps().problemWithFence(identity);
+        Problem refusal = services.fullHeaps().problemWithFence(identity);
         int price = services.fullHeaps().priceOfFence(identity);
-        return admit(
-                request, bytes, refusal != null ? refusal : services.origins().chargeFence(identity, price));
+        return refusal != null ? refusal : services.origins().chargeFence(identity, price);
     }
 
     private void list(ListShares list, int bytes) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.ledger;
 
+import java.util.TreeMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
@@ -21,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  * <p>An id born below the floor can no longer commit, which is what makes it safe to forget its denials. A commit is
  * forgotten once it lies below the floor and its sender has acknowledged it, or else once it lies below the long floor.
  * Acknowledgements come from the process that minted the id, so they do not count for the commit of an adopter.
+ *
+ * <p>A <em>wide fence</em> shuts all the ids that one owner had by some birth. It is one number for each owner, so ids can be resolved
+ * when there is no memory left for a record of each.
  */
 public final class Ledger {
     private static final Denial.Reason[] REASONS = Denial.Reason.values();
+    private static final int BYTES_PER_WIDE_FENCE = 80;
 
     private final Map<Origin, OriginLog> logs = new HashMap<>();
+    private final Map<Integer, Long> fencedThroughByOwner = new TreeMap<>();
     private long floor;
     private long longFloor;
     private long heldBytes;
@@ -36,7 +42,7 @@ public final class Ledger {
 
     /** Returns about how much of the heap it takes. */
     public long heldBytes() {
-        return heldBytes;
+        return heldBytes + (long) BYTES_PER_WIDE_FENCE * fencedThroughByOwner.size();
     }
 
     /**
@@ -56,7 +62,7 @@ public final class Ledger {
         if (attempt.id().birth() < floor) {
             return new Vote.Expired();
         }
-        Denial.Reason reason = null;
+        Denial.Reason reason = isBehindWideFence(attempt.id()) ? Denial.Reason.FENCED : null;
         boolean adopted = false;
         boolean outdated = false;
         for (Verdict verdict : verdicts) {
@@ -124,15 +130,25 @@ public final class Ledger {
     }
 
     public void recordFence(TxId id) {
-        boolean alreadyShut = id.birth() < floor || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
+        boolean alreadyShut = id.birth() < floor || isBehindWideFence(id) || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
         if (!alreadyShut) {
             add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
         }
     }
 
+    public void recordWideFence(int owner, long birth) {
+        if (birth >= floor) {
+            fencedThroughByOwner.merge(owner, birth, Math::max);
+        }
+    }
+
+    private boolean isBehindWideFence(TxId id) {
+        return !fencedThroughByOwner.isEmpty() && id.birth() <= fencedThroughByOwner.getOrDefault(id.owner(), -1L);
+    }
+
     /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
     public void recordAdoption(TxId id, long adopter) {
-        if (id.birth() >= floor && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
+        if (id.birth() >= floor && !isBehindWideFence(id) && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
             add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
         }
     }
@@ -150,6 +166,7 @@ public final class Ledger {
         if (newFloor > floor || newLongFloor > longFloor) {
             floor = Math.max(floor, newFloor);
             longFloor = Math.max(longFloor, newLongFloor);
+            fencedThroughByOwner.values().removeIf(birth -> birth < floor);
             logs.values().removeIf(log -> log.forget(floor, longFloor));
             heldBytes = logs.values().stream().mapToLong(OriginLog::heldBytes).sum();
         }
@@ -161,6 +178,7 @@ public final class Ledger {
         logs.forEach((origin, log) -> pieces.addAll(log.freeze(origin)));
         byte[] floors =
                 new ByteWriter().writeVarint(floor).writeVarint(longFloor).toArray();
+        List<Map.Entry<Integer, Long>> wideFences = List.copyOf(new TreeMap<>(fencedThroughByOwner).entrySet());
         return new Iterator<>() {
             private boolean started;
 
@@ -171,9 +189,12 @@ public final class Ledger {
 
             @Override
             public byte[] next() {
-                started = true;
                 var out = new ByteWriter().writeRaw(floors);
-                while (!pieces.isEmpty() && out.size() < floors.length + chunkBytes) {
+                out.writeList(started ? List.of() : wideFences, (Map.Entry<Integer, Long> fence, ByteWriter to) ->
+                        to.writeVarint(fence.getKey()).writeVarint(fence.getValue()));
+                started = true;
+                int headerBytes = out.size();
+                while (!pieces.isEmpty() && out.size() < headerBytes + chunkBytes) {
                     pieces.remove().write(out);
                 }
                 return out.toArray();
@@ -185,6 +206,9 @@ public final class Ledger {
     public void load(ByteReader chunk) {
         floor = chunk.readVarint();
         longFloor = chunk.readVarint();
+        for (int fences = chunk.readInt(); fences > 0; fences--) {
+            fencedThroughByOwner.put(chunk.readInt(), chunk.readVarint());
+        }
         while (chunk.hasMore()) {
             OriginLog.Piece piece = OriginLog.Piece.read(chunk);
             OriginLog log = logs.computeIfAbsent(piece.origin(), unused -> new OriginLog());

@@ -132,6 +132,8 @@ public final class Applier {
             rehearsal.forbidGrowth();
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
+        } else if (command instanceof Command.WideFence fence) {
+            state.ledger.recordWideFence(fence.owner(), fence.birth());
         } else if (command instanceof Command.Adopt adopt) {
             state.ledger.recordAdoption(adopt.id(), adopt.adopter());
         } else if (command instanceof Command.Delete delete) {

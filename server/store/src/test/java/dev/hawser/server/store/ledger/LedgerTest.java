@@ -139,6 +139,26 @@ class LedgerTest {
         assertThat(ledger.voteOn(new AttemptId(id(30), 1))).isEqualTo(new Vote.Committed(40));
     }
 
+    @Test
+    void aWideFenceShutsItsOwnersOlderIdsAlsoAfterACheckpointAndLeavesTheirCommits() {
+        commit(10, 20, 0);
+        ledger.recordWideFence(0, 50);
+        ledger.recordWideFence(0, 30);
+        var restored = new Ledger();
+        ledger.chunks(1).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+        restored.raiseFloors(5, 0);
+        restored.recordAdoption(id(40), 9);
+
+        assertThat(restored.voteOn(new AttemptId(id(10), 1))).isEqualTo(new Vote.Committed(20));
+        assertThat(restored.voteOn(new AttemptId(id(50), 1))).isEqualTo(new Vote.No(Denial.of(Denial.Reason.FENCED)));
+        assertThat(restored.adopterOf(id(40))).isZero();
+        assertThat(restored.voteOn(new AttemptId(id(51), 1))).isNull();
+        assertThat(restored.voteOn(new AttemptId(new TxId(1, 7, 50), 1))).isNull();
+
+        restored.raiseFloors(51, 51);
+        assertThat(restored.heldBytes()).isZero();
+    }
+
     private void commit(long birth, long time, long heardThrough) {
         ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time);
     }
