@@ -1,6 +1,6 @@
 # A commit that is far too large for a small heap ends its connection instead of being refused
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer of the account of memory.
 
@@ -8,10 +8,10 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** [Arriving messages](large-commits-overrun-a-small-heap.md) may take four times what one commit may. Beyond that the port closes the connection, before the gateway has read whose commit it is.
 
-**Fix.** None was tried. Letting a lone message of 40 MB in would bring back the risk of running a small heap out of memory. Try having the gateway tell its clients the limit, so that they refuse such a commit themselves.
+**Fix.** A gateway tells its clients the limit in the `Welcome`, and again when it changes. Both clients refuse a larger commit themselves, with the gateway's reason and words, and hold back the repeats of one that the limit has fallen below.
+The limit is rounded up to the next megabyte, so the gateway still judges what is near it. Letting a lone message of 40 MB in would have brought back the risk of running a small heap out of memory.
 
-**Cost.** None.
+**Cost.** The client's protocol has a new field and a new message. A commit that is on its way when the limit falls to under a quarter of it may still cost one connection, and is then unknown.
+Several large commits that arrive together still close connections, and so does an invalid request that names many megabytes of shares.
 
-**Test.** `OversizeCommitTest` is expected to fail.
-
-**For users.** On a server with a small or nearly full heap, a commit of over four times the size that it can take (about 10 MB on a full heap of 256 MB) is not refused, but breaks the client's connection again and again, and ends as unknown at its deadline.
+**Test.** `OversizeCommitTest` was the expected failure. `OutcomesTest` and `commit-limit.test.ts` hold the clients to the limit, and `LimitsTest.aProcessIsToldOnceWhenItsCommitsMustBeSmaller` the gateway.

@@ -119,6 +119,9 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.#outages.onPulse(message);
       case 'holdBack':
         return this.calls.admission.holdBack();
+      case 'commitLimit':
+        this.calls.commitLimit = message.bytes;
+        return;
       case 'hotKey':
         return this.#shortcuts.onHint(message);
       case 'excerpt':
@@ -185,7 +188,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.tickListeners.notify();
   }
 
-  #onWelcome({ owner }: Incoming<'welcome'>): void {
+  #onWelcome({ owner, commitLimit }: Incoming<'welcome'>): void {
+    this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);
     for (const share of this.#resumedShares) {

@@ -40,7 +40,16 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
       if (frozen.has(link.host)) return;
       const unavailable = lacking.has(link.host) ? [1] : [];
       if (refusing.has(link.host)) link.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('cut off'));
-      else if (link.packets.length === 1) link.say(new Writer().byte(1).i64(42n).varint(0).varint(50).varint(0));
+      else if (link.packets.length === 1)
+        link.say(
+          new Writer()
+            .byte(1)
+            .i64(42n)
+            .varint(0)
+            .varint(50)
+            .varint(0)
+            .varint(32 << 20),
+        );
       else
         link.say(
           new Writer()

@@ -114,7 +114,7 @@ const toGateway: ToGateway[] = [
 ];
 
 const toProcess: ToProcess[] = [
-  { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'] },
+  { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'], commitLimit: 32 << 20 },
   { kind: 'bookmarks', bookmarks },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'moved', share: 300, group: 2 },
@@ -133,6 +133,7 @@ const toProcess: ToProcess[] = [
   { kind: 'progress', keysLeft: 300, point: points[0]! },
   { kind: 'packetPart', isLast: true, data: Uint8Array.of(18) },
   { kind: 'outOfTouch', gateways: ['127.0.0.1:7400'] },
+  { kind: 'commitLimit', bytes: 3 << 20 },
   { kind: 'holdBack' },
   { kind: 'askReceipt' },
   { kind: 'frameEnd', view: time, probe: 128 },

@@ -57,6 +57,8 @@ export class Calls {
   readonly places = new KeptPlaces();
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
+  /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */
+  commitLimit = Infinity;
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();

@@ -36,9 +36,13 @@ export class Delivery {
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }
 
-  /** Whether its last copy was refused, while an earlier one may yet have committed. */
+  /** Whether its last copy was refused or held back, while an earlier one may yet have committed. */
   get isDueAgain(): boolean {
     return this.#isDueAgain;
+  }
+
+  get isTooLargeNow(): boolean {
+    return this.message.length > this.calls.commitLimit;
   }
 
   /** Catches here what a gateway would end the whole session for. */
@@ -106,7 +110,9 @@ export class Delivery {
 
   #send(): void {
     if (this.answer || !this.calls.connection.isUp) return;
-    this.#isDueAgain = false;
+    // The limit may have fallen since the attempt was made.
+    this.#isDueAgain = this.isTooLargeNow;
+    if (this.#isDueAgain) return;
     this.#lastSentAt = new Moment();
     this.attempts.beforeSendingCopy();
     this.calls.shortcuts.send(this.attempt.id, this.message);

@@ -50,7 +50,8 @@ export interface Denial {
 }
 
 export type ToProcess =
-  | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[] }
+  | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[]; commitLimit: number }
+  | { kind: 'commitLimit'; bytes: number }
   | { kind: 'bookmarks'; bookmarks: Bookmark[] }
   | { kind: 'goodbye'; problem: Problem }
   | { kind: 'failed'; request: number; problem: Problem }
@@ -112,7 +113,10 @@ function readMessage(input: Reader): ToProcess {
         owner: input.varint(),
         time: input.varint(),
         gateways: input.list(readString),
+        commitLimit: input.varint(),
       };
+    case 71:
+      return { kind: 'commitLimit', bytes: input.varint() };
     case 2:
       return { kind: 'goodbye', problem: readProblem(input) };
     case 3:

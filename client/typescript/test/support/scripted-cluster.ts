@@ -67,7 +67,16 @@ export class ScriptedServer {
   #onSent(message: Sent): void {
     this.sent.push(message);
     const reply = (answer: Writer) => queueMicrotask(() => this.isAnswering && this.#deliver([answer]));
-    if (message.kind === 'hello') reply(new Writer().byte(1).i64(42n).varint(0).varint(50).varint(0));
+    if (message.kind === 'hello')
+      reply(
+        new Writer()
+          .byte(1)
+          .i64(42n)
+          .varint(0)
+          .varint(50)
+          .varint(0)
+          .varint(32 << 20),
+      );
     if (message.kind === 'askExcerpt' && this.answersExcerptsEmpty) reply(new Writer().byte(21).varint(0));
     if (message.kind === 'probe') {
       this.lastProbe = message.number;

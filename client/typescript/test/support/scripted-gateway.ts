@@ -73,11 +73,11 @@ export class ScriptedGateway {
   }
 
   /** Waits for the process to dial, and lets it in. */
-  async welcome(cluster = 42n): Promise<void> {
+  async welcome(cluster = 42n, commitLimit = 32 << 20): Promise<void> {
     await vi.advanceTimersByTimeAsync(100);
     this.#listeners.get('open')!({ data: undefined });
     await vi.advanceTimersByTimeAsync(0);
-    await this.#say(new Writer().byte(1).i64(cluster).varint(0).varint(50).varint(0));
+    await this.#say(new Writer().byte(1).i64(cluster).varint(0).varint(50).varint(0).varint(commitLimit));
   }
 
   breakLink(): void {
@@ -197,6 +197,10 @@ export class ScriptedGateway {
   /** Says that it is about to stop. */
   giveNotice(): Promise<void> {
     return this.#say(new Writer().byte(18));
+  }
+
+  limitCommits(bytes: number): Promise<void> {
+    return this.#say(new Writer().byte(71).varint(bytes));
   }
 
   holdBack(): Promise<void> {

@@ -142,6 +142,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
 
     @Override
     public void onWelcome(ToProcess.Welcome welcome) {
+        calls.onCommitLimit(welcome.commitLimit());
         ids.onLoggedTime(welcome.time());
         ids.onWelcome(welcome.owner(), loop.random(), Moment.now(loop));
         views.onWelcome();
@@ -181,6 +182,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             calls.onRefused(refused);
         } else if (message instanceof ToProcess.HoldBack) {
             calls.onHoldBack();
+        } else if (message instanceof ToProcess.CommitLimit limit) {
+            calls.onCommitLimit(limit.bytes());
         } else if (message instanceof ToProcess.HotKey hint) {
             shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {

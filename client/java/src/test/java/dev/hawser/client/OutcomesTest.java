@@ -454,4 +454,28 @@ class OutcomesTest extends ClientStory {
 
         assertThatThrownBy(() -> done(call)).hasCauseInstanceOf(ShareDeletedException.class);
     }
+
+    @Test
+    void aCommitForWhichTheServersLackTheMemoryIsRefusedWithoutBeingSent() {
+        gateway.send(new ToProcess.CommitLimit(1_000));
+
+        var call = rewriteSlot("!".repeat(1_000));
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).isEmpty();
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class).asString().contains("too large for the memory");
+    }
+
+    @Test
+    void anAttemptIsNotRepeatedWhileItIsOverTheServersLimit() {
+        var unused = rewriteSlot("!".repeat(1_000));
+        Attempt attempt = submitted();
+
+        gateway.send(new ToProcess.CommitLimit(1_000));
+        loop.passMillis(3_000);
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).isEmpty();
+
+        gateway.send(new ToProcess.CommitLimit(2_000));
+        loop.passMillis(1_000);
+        assertThat(submitted().id()).isEqualTo(attempt.id());
+    }
 }

@@ -12,12 +12,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(180)
 class OversizeCommitTest {
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-commit-too-large-to-arrive.md", withExceptions = AssertionError.class)
     void aLoneCommitThatIsFarTooLargeForTheHeapIsRefusedWithAReason(@TempDir Path folder) {
         ClusterPlan plan = ClusterPlan.servers(1).groups(1).jvmOptions("-Xmx128m", "-XX:TieredStopAtLevel=1");
         try (var cluster = LocalCluster.start(folder, plan);

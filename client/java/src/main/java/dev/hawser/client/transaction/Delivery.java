@@ -121,7 +121,12 @@ final class Delivery {
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
     void resend() {
         calls.shortcuts.stopCarrying(call.id);
-        sendCopy(calls.loop.nowMicros());
+        if (calls.isTooLargeNow(Objects.requireNonNull(submission))) {
+            // The limit has fallen since the first copy.
+            resendSoon();
+        } else {
+            sendCopy(calls.loop.nowMicros());
+        }
     }
 
     void resendSoon() {

@@ -36,7 +36,7 @@ final class WaitCheck {
             var reads = new Submission(run, true, id, 1, 0, 0);
             if (reads.touchesNothing()) {
                 confirmed = true;
-            } else {
+            } else if (!calls.isTooLargeNow(reads)) {
                 sent = id;
                 calls.waitChecks.put(id, this);
                 calls.connection.send(reads.message);

@@ -1,5 +1,6 @@
 package dev.hawser.kernel.wire;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -18,15 +19,37 @@ public sealed interface ToProcess extends Message {
      * @param owner what the ids of this identity's transactions must carry
      * @param time a time that some group has logged lately, for births
      * @param gateways the addresses of the cluster's gateways
+     * @param commitLimit as in {@link CommitLimit}
      */
-    record Welcome(long cluster, int owner, long time, List<String> gateways) implements ToProcess {
+    record Welcome(long cluster, int owner, long time, List<String> gateways, int commitLimit) implements ToProcess {
+        public Welcome(long cluster, int owner, long time, List<String> gateways) {
+            this(cluster, owner, time, gateways, Attempt.MAX_BYTES);
+        }
+
         @Override
         public void write(ByteWriter out) {
             out.writeByte(1)
                     .writeLong(cluster)
                     .writeVarint(owner)
                     .writeVarint(time)
-                    .writeStrings(gateways);
+                    .writeStrings(gateways)
+                    .writeVarint(commitLimit);
+        }
+    }
+
+    /**
+     * Says that a {@code Submit} of more bytes is now too large for the servers' memory. The process must refuse such an attempt itself, as
+     * the gateway may have no room even to read it.
+     */
+    record CommitLimit(int bytes) implements ToProcess {
+        /** The refusal, by either side. */
+        public static final Problem EXCEEDED = new Problem(
+                Problem.Code.OVERLOADED,
+                "the commit is too large for the memory that some server has left; split it, or raise the servers' 'memory'");
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(71).writeVarint(bytes);
         }
     }
 
@@ -377,7 +400,8 @@ public sealed interface ToProcess extends Message {
     static ToProcess read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Welcome(in.readLong(), in.readInt(), in.readVarint(), in.readList(ByteReader::readString));
+            case 1 -> new Welcome(in.readLong(), in.readInt(), in.readVarint(), in.readList(ByteReader::readString), in.readInt());
+            case 71 -> new CommitLimit(in.readInt());
             case 2 -> new Goodbye(Problem.read(in));
             case 3 -> new Failed(in.readInt(), Problem.read(in));
             case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));

@@ -269,6 +269,15 @@ class LimitsTest {
     }
 
     @Test
+    void aProcessIsToldOnceWhenItsCommitsMustBeSmaller() {
+        scene.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
+
+        scene.runMillis(1_000);
+
+        assertThat(process.takeOne(ToProcess.CommitLimit.class).bytes()).isEqualTo(3 << 20);
+    }
+
+    @Test
     void nobodyShutsTheOlderIdsOfAnotherIdentity() {
         scene.heap.setClusterLevel(Heap.Level.CLOSED);
 

@@ -59,6 +59,7 @@ final class Connection implements Link.Listener {
     private @Nullable Identity firstIdentity;
     private @Nullable Session session;
     private List<String> gatewaysTold = List.of();
+    private int commitLimitTold;
     private boolean closed;
 
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
@@ -275,8 +276,9 @@ final class Connection implements Link.Listener {
         outlet.count(new UnreadReplies(
                 services.replies(), holder, () -> services.routes().loop().execute(() -> dismiss(UNREAD))));
         gatewaysTold = catalog.gateways();
+        commitLimitTold = services.fullHeaps().commitLimit();
         outlet.send(new Welcome(
-                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold));
+                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold, commitLimitTold));
         session = new Session(number, services, outlet, address, identity, hello, shares, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();
@@ -343,6 +345,7 @@ final class Connection implements Link.Listener {
                 session.onSilence();
             }
             tellOfGateways();
+            tellOfCommitLimit();
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
             session.frames().tick();
             session.askAboutBookmarks();
@@ -364,6 +367,14 @@ final class Connection implements Link.Listener {
         if (!gateways.equals(gatewaysTold)) {
             gatewaysTold = gateways;
             outlet.send(new ToProcess.Gateways(gateways));
+        }
+    }
+
+    private void tellOfCommitLimit() {
+        int commitLimit = services.fullHeaps().commitLimit();
+        if (commitLimit != commitLimitTold) {
+            commitLimitTold = commitLimit;
+            outlet.send(new ToProcess.CommitLimit(commitLimit));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.Change;
@@ -18,9 +19,7 @@ final class FullHeaps {
             Problem.Code.OVERLOADED,
             "the cluster's memory is full of recent outcomes and deletes, and it has room again once some have expired");
 
-    private static final Problem TOO_LARGE = new Problem(
-            Problem.Code.OVERLOADED,
-            "the commit is too large for the memory that some server has left; split it, or raise the servers' 'memory'");
+    private static final int COMMIT_LIMIT_STEP = 1 << 20;
 
     /** A ration then buys eight fences at once, and one in about five minutes. */
     private static final int HIGH_PRICE = 32;
@@ -33,8 +32,8 @@ final class FullHeaps {
 
     @Nullable
     Problem problemWith(Attempt attempt, Identity identity) {
-        if (attempt.heldBytes() > heap.roomForWork() / 2) {
-            return TOO_LARGE;
+        if (attempt.heldBytes() > roomForOneCommit()) {
+            return ToProcess.CommitLimit.EXCEEDED;
         }
         Heap.Level level = heap.clusterLevel();
         if (!level.isAtLeast(Heap.Level.OVERFULL) || attempt.writesNothing()) {
@@ -45,6 +44,18 @@ final class FullHeaps {
                 .allMatch(write -> write instanceof Change.Delete || write instanceof Write.Unplace);
         Heap.Level stopsDeletes = identity.isAdmin() ? Heap.Level.ONLY_RESOLVES : Heap.Level.EXHAUSTED;
         return onlyDeletes && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
+    }
+
+    /**
+     * Returns the size on the wire beyond which an attempt is sure to be refused. It is rounded up, so that it seldom changes, but stays
+     * far below {@link Heap#roomForArrivals}.
+     */
+    int commitLimit() {
+        return (int) Math.min(Attempt.MAX_BYTES, (roomForOneCommit() / COMMIT_LIMIT_STEP + 1) * COMMIT_LIMIT_STEP);
+    }
+
+    private long roomForOneCommit() {
+        return heap.roomForWork() / 2;
     }
 
     /** Returns why the groups may keep no record of any id that the identity resolves or adopts now, or null. */
