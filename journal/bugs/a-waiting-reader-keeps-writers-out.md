@@ -14,7 +14,7 @@ So it then either holds off no other share's writers, or waits for nothing that 
 
 **Cost.** A hostile reader can still make a commit wait for about 3.5 s. No format changes.
 An honest transaction pays if it reads a busy object that it may only read, writes another busy one, and waits over 3 s. It then loses turns until it happens to get its identity's old rank.
-With 25 such writers and 25 rivals, all with bodies of 100 ms, they made 106 commits in a minute instead of 227. Of their calls 87 ran out of time instead of one, and the unluckiest had no commit, which is [still open](a-reader-in-two-long-queues.md). With bodies of 30 ms no call failed.
+With 25 such writers and 25 rivals, all with bodies of 100 ms, they made 106 commits in a minute instead of 227. Of their calls 87 ran out of time instead of one, and the unluckiest had no commit, which has [since been mended](a-reader-in-two-long-queues.md). With bodies of 30 ms no call failed.
 A limit of half a second was tried first, and failed calls with those too. To spare such transactions, a leader would have to tell whose doing a wait is.
 
 **Test.** `TurnTakingTest.aReadersTurnThatWaitsLongLetsGoOfTheSideOnWhichItHasNotLost` and `aReadersOldRankIsPaidForThoughItsTurnIsWithdrawnBeforeItComes`, which failed before the fix, as did `ContentionTest.aTurnNamesFirstTheShareOfItsLatestLoss`.

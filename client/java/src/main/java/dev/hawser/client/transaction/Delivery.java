@@ -1,13 +1,13 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.commit.Fingerprints;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.Outcome;
 import dev.hawser.Outcome.Visibility;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.safety.Attempts;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.client.view.View;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;

@@ -1,10 +1,10 @@
 package dev.hawser.kernel.wire;
 
-import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -400,7 +400,13 @@ public sealed interface ToProcess extends Message {
     static ToProcess read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Welcome(in.readLong(), in.readInt(), in.readVarint(), in.readList(ByteReader::readString), in.readInt());
+            case 1 ->
+                new Welcome(
+                        in.readLong(),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readList(ByteReader::readString),
+                        in.readInt());
             case 71 -> new CommitLimit(in.readInt());
             case 2 -> new Goodbye(Problem.read(in));
             case 3 -> new Failed(in.readInt(), Problem.read(in));

@@ -2,13 +2,13 @@ package dev.hawser.kernel.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;

@@ -127,7 +127,8 @@ public sealed interface ToLane extends Message {
         return switch (kind) {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
             case 2 ->
-                new Fenced(Question.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
+                new Fenced(
+                        Question.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));

@@ -2,8 +2,6 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -34,6 +32,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What one session, or one identity, can take of a gateway. */
 class LimitsTest {
@@ -286,7 +286,9 @@ class LimitsTest {
 
     /** Counts those of the identity's resolves of which the groups must keep a record. */
     private int resolvesTaken(String name, int owner, Right right) {
-        return (int) fencesSent(name, owner, right, owner).stream().filter(fence -> !fence.isWide()).count();
+        return (int) fencesSent(name, owner, right, owner).stream()
+                .filter(fence -> !fence.isWide())
+                .count();
     }
 
     /** Has a new identity ask about 300 ids, each in a session of its own. */

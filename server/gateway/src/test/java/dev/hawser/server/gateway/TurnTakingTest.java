@@ -28,8 +28,8 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnTakingTest {
     private static final long LEASE_MICROS = Micros.ofSeconds(1);
@@ -324,6 +324,25 @@ class TurnTakingTest {
         assertThat(reader.take(TurnGranted.class)).hasSize(hasLostOnItsOwn ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"yard, k, true", "yard, other, false", "berth, k, false"})
+    void aReadersTurnKeepsAllItsClaimsWhileOthersStillWriteWhatItMayOnlyRead(String share, String key, boolean keeps) {
+        TxId id = ask(readerWhoWritesTheBerth(), 5, yard, berth);
+        ScriptedLeader leader = share.equals("yard") ? scene.first : scene.second;
+        ready(scene.first, id, 0);
+
+        for (int second = 0; second < 5; second++) {
+            leader.commit(share.equals("yard") ? yard : berth, Scene.set(key, second));
+            scene.runMillis(1_000);
+        }
+        assertThat(scene.second.take(LeaveTurn.class).isEmpty()).isEqualTo(keeps);
+
+        scene.runMillis(2_200);
+        assertThat(scene.second.take(LeaveTurn.class).isEmpty())
+                .as("3 s after the last write")
+                .isNotEqualTo(keeps);
+    }
+
     @Test
     void aReadersTurnKeepsAllItsClaimsThroughAnOrdinaryQueue() {
         ScriptedProcess reader = readerWhoWritesTheBerth();
@@ -353,7 +372,6 @@ class TurnTakingTest {
 
     /** Without an old rank, a turn that is contested on both sides of a long queue is never served. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-reader-in-two-long-queues.md", withExceptions = AssertionError.class)
     void theSessionsOfAReaderShareItsOldRank() {
         List<ScriptedProcess> readers = List.of(readerWhoWritesTheBerth(), readerWhoWritesTheBerth());
         Set<ScriptedProcess> served = new HashSet<>();
@@ -372,6 +390,24 @@ class TurnTakingTest {
         }
 
         assertThat(served).hasSize(2);
+    }
+
+    @Test
+    void aSessionThatAsksNoMoreLosesItsPlaceInLineForTheOldRank() {
+        ScriptedProcess staying = readerWhoWritesTheBerth();
+        ScriptedProcess leaving = readerWhoWritesTheBerth();
+        for (ScriptedProcess reader : List.of(staying, leaving, leaving)) {
+            TxId id = scene.newId(5);
+            claimRank(reader, id, 1);
+            ready(scene.first, id, 0);
+            scene.runMillis(30);
+            reader.say(new ToGateway.EndTurn(id));
+            scene.runMillis(150);
+        }
+
+        scene.runMillis(3_500);
+
+        assertThat(claimRank(staying, scene.newId(5), 1)).isLessThanOrEqualTo(scene.clock.now() - TRUSTED_MICROS);
     }
 
     private ScriptedProcess readerWhoWritesTheBerth() {

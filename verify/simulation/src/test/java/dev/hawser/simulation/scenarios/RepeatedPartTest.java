@@ -2,12 +2,12 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.Outcome;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,7 +48,8 @@ class RepeatedPartTest {
         SimulatedClient sender = story.cluster.connect(story.cluster.newClient(0, List.of(former)), story.shares);
         List<Runnable> parts = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
         var lost = story.atStep(1, unused -> {});
-        var outcome = sender.hawser().runAsync(tx -> sender.share("share0").counter("moves").add(tx, 1));
+        var outcome = sender.hawser()
+                .runAsync(tx -> sender.share("share0").counter("moves").add(tx, 1));
         assertThat(story.await(lost).from()).isEqualTo(former.id());
 
         former.kill();

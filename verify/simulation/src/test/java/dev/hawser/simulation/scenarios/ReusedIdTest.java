@@ -2,8 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.peers.ToLane;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
@@ -11,7 +9,9 @@ import dev.hawser.SharedCounter;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.SimulatedClient;

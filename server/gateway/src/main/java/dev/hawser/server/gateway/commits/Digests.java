@@ -32,7 +32,10 @@ public final class Digests {
     int of(Slice fingerprint) {
         var secret =
                 Objects.requireNonNull(catalog.secret(), "a gateway has sessions only once it has found its cluster");
-        hash.update(new ByteWriter(2 * Long.BYTES).writeLong(secret.high()).writeLong(secret.low()).toArray());
+        hash.update(new ByteWriter(2 * Long.BYTES)
+                .writeLong(secret.high())
+                .writeLong(secret.low())
+                .toArray());
         hash.update(fingerprint.array(), fingerprint.offset(), fingerprint.length());
         return ByteBuffer.wrap(hash.digest()).getInt();
     }

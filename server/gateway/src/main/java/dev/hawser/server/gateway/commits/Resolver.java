@@ -1,16 +1,16 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.peers.Question;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Fenced;
 import dev.hawser.server.safety.Findings;

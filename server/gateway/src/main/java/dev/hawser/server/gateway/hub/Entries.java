@@ -60,6 +60,11 @@ public final class Entries {
         return cut(from, Math.max(from + 1, found >= 0 ? found : -found - 2));
     }
 
+    /** Returns about as many of the last entries as fit the size. */
+    public Entries last(int maxBytes) {
+        return after(timeToKeep(maxBytes));
+    }
+
     /** Returns all but the first entries. */
     public Entries skip(int count) {
         return cut(from + count, to);

@@ -278,7 +278,11 @@ final class Connection implements Link.Listener {
         gatewaysTold = catalog.gateways();
         commitLimitTold = services.fullHeaps().commitLimit();
         outlet.send(new Welcome(
-                catalog.cluster(), identity.owner(), services.routes().hub().loggedTime(), gatewaysTold, commitLimitTold));
+                catalog.cluster(),
+                identity.owner(),
+                services.routes().hub().loggedTime(),
+                gatewaysTold,
+                commitLimitTold));
         session = new Session(number, services, outlet, address, identity, hello, shares, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();

@@ -1,11 +1,11 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.memory.Heap;
 import org.jspecify.annotations.Nullable;

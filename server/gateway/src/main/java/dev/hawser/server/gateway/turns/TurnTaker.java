@@ -12,6 +12,7 @@ public final class TurnTaker {
     final Budget.Account account;
     final OwedRanks ranks = new OwedRanks();
     final Lots lots = new Lots();
+    boolean hasMissedOldRank;
     private boolean readerTurnTaken;
     private long restsUntilMicros = Long.MIN_VALUE;
 

@@ -122,13 +122,13 @@ public final class Turns {
         long leaseMicros = Math.min(ask.leaseMicros(), limitMicros);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        SeniorReaders.Pass pass = seniorReaders.new Pass(ask.id().owner());
+        SeniorReaders.Pass pass = seniorReaders.new Pass(ask.id().owner(), taker);
         long firstRank;
         BooleanSupplier mayDraw;
         if (asReader) {
             long juniorRank = Ranks.ofReader(rank, routes.clock().now());
             // Such a turn mostly cannot keep its place, so it draws as often as its identity may go first.
-            mayDraw = () -> pass.tryTake(routes.loop().nowMicros());
+            mayDraw = () -> pass.tryTakeLate(routes.loop().nowMicros());
             firstRank = rank < juniorRank && pass.tryTake(routes.loop().nowMicros()) ? rank : juniorRank;
         } else {
             boolean isFirst = taker.lots.isFirst(ask.claims());

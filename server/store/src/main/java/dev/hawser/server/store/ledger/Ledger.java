@@ -1,6 +1,5 @@
 package dev.hawser.server.store.ledger;
 
-import java.util.TreeMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +130,9 @@ public final class Ledger {
     }
 
     public void recordFence(TxId id) {
-        boolean alreadyShut = id.birth() < floor || isBehindWideFence(id) || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
+        boolean alreadyShut = id.birth() < floor
+                || isBehindWideFence(id)
+                || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
         if (!alreadyShut) {
             add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, 0));
         }
@@ -148,7 +150,9 @@ public final class Ledger {
 
     /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
     public void recordAdoption(TxId id, long adopter) {
-        if (id.birth() >= floor && !isBehindWideFence(id) && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
+        if (id.birth() >= floor
+                && !isBehindWideFence(id)
+                && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
             add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
         }
     }
@@ -190,8 +194,10 @@ public final class Ledger {
             @Override
             public byte[] next() {
                 var out = new ByteWriter().writeRaw(floors);
-                out.writeList(started ? List.of() : wideFences, (Map.Entry<Integer, Long> fence, ByteWriter to) ->
-                        to.writeVarint(fence.getKey()).writeVarint(fence.getValue()));
+                out.writeList(
+                        started ? List.of() : wideFences,
+                        (Map.Entry<Integer, Long> fence, ByteWriter to) ->
+                                to.writeVarint(fence.getKey()).writeVarint(fence.getValue()));
                 started = true;
                 int headerBytes = out.size();
                 while (!pieces.isEmpty() && out.size() < headerBytes + chunkBytes) {

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.server.peers.Question;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
@@ -12,6 +11,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Eras;
 import dev.hawser.server.peers.Progress;
+import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.IdRanges;

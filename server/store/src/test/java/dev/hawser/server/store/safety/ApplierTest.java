@@ -4,7 +4,6 @@ import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.peers.Question;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -19,6 +18,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
@@ -192,7 +192,8 @@ class ApplierTest {
         group.apply(new Command.Fence(early.id()));
         group.apply(new Command.Fence(late.id()));
 
-        assertThat(group.state().findingOn(Question.about(early.id()), 1).finding()).isEqualTo(ToLane.Finding.UNDECIDED);
+        assertThat(group.state().findingOn(Question.about(early.id()), 1).finding())
+                .isEqualTo(ToLane.Finding.UNDECIDED);
         assertThat(group.prepare(early)).isInstanceOf(Vote.Yes.class);
         assertDenied(group.commit(late), Denial.Reason.FENCED);
     }
