@@ -327,6 +327,53 @@ class LostFilesTest {
         }
     }
 
+    /** The order has only the term of the best log. Server 1 has heard of a far later one, and has no entry of it. */
+    @Test
+    void aForceDoesNotUseALostTermThatFollowsOneWhichNoSurveyedLogShows() {
+        var cluster = Cluster.of(3);
+        cluster.commit(5);
+        cluster.runMillis(200);
+        int kept = cluster.committed();
+        cluster.network().drop(packet -> true);
+        for (int force = 0; force < 3; force++) {
+            cluster.node(2).restart();
+            cluster.runMillis(2_000);
+            cluster.force(2);
+            cluster.runMillis(100);
+        }
+        cluster.network().heal();
+        cluster.network().isolate(1);
+        cluster.commit(1);
+        Node first = cluster.awaitLeader();
+        cluster.network().heal();
+        cluster.network().drop(packet -> packet.to() == 1 && !(packet.message() instanceof Message.Vote));
+        cluster.await(
+                "server 1 to hear of the term",
+                () -> cluster.node(1).status().term() == first.status().term());
+        cluster.network().isolate(1);
+        Node absent = cluster.node(5 - first.id());
+        cluster.await("the next term", () -> {
+            first.replica().handOver(absent.id());
+            return absent.ledger().isLeading();
+        });
+        cluster.commit(10);
+        cluster.runMillis(200);
+        int lostTerm = absent.status().term();
+        absent.crash();
+        first.restartWith(new MemoryDisk());
+        cluster.runMillis(100);
+        cluster.history(0).giveUpAfter(kept);
+        cluster.network().heal();
+
+        cluster.force(1, first.id());
+        cluster.commit(20);
+        absent.start();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.awaitLeader().status().term()).isGreaterThan(lostTerm);
+        assertThat(absent.status().role()).isEqualTo(Role.STOPPED);
+    }
+
     @Test
     void aCheckpointThatIsDurableBeforeItsGroupsFirstRecordPutsNoOtherGroupInDoubt() {
         var sole = Cluster.of(1);
