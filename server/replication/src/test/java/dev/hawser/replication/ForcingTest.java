@@ -7,6 +7,7 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.log.Position;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -358,9 +359,6 @@ class ForcingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md",
-            withExceptions = AssertionError.class)
     void aGroupStartsThoughItsOnlyLogIsANewcomers() {
         var cluster = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny()).start();
         cluster.commit(20);
@@ -370,6 +368,103 @@ class ForcingTest {
         cluster.nodes().forEach(Node::crash);
         cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(new MemoryDisk()));
         cluster.node(4).start();
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+
+        cluster.commit(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void suchAGroupFinishesItsMoveThoughTheNewcomerRestartsAtAnyMoment(int voters) {
+        for (int millis = 0; millis < 20; millis++) {
+            var cluster = new Cluster(millis, voters + 1, voters, 1, ReplicationSettings.tiny()).start();
+            cluster.commit(20 * millis);
+            List<Integer> wanted = IntStream.rangeClosed(2, voters + 1).boxed().toList();
+            Node newcomer = cluster.node(voters + 1);
+            addLearners(cluster, wanted, newcomer.id());
+            cluster.nodes().subList(0, voters).forEach(node -> node.restartWith(new MemoryDisk()));
+            cluster.runMillis(1_000);
+            newcomer.restart();
+            cluster.runMillis(1_000);
+            cluster.forceAll();
+            cluster.await("a vote", () -> newcomer.status().leader() != 0);
+            cluster.runMillis(millis);
+
+            newcomer.restart();
+            cluster.runMillis(1_000);
+            cluster.forceAll();
+
+            cluster.commit(1);
+            cluster.moveTo(0, wanted);
+            cluster.commit(1);
+        }
+    }
+
+    @Test
+    void votersWithOldLogsDoNotPassOverANewcomerThatHasMore() {
+        var cluster = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny()).start();
+        List<MemoryDisk> old =
+                cluster.nodes().stream().map(node -> node.disk().copyOfFiles()).toList();
+        cluster.commit(20);
+        addLearners(cluster, List.of(2, 3, 4), 4);
+        cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(old.get(node.id() - 1)));
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+
+        cluster.commit(1);
+    }
+
+    /** The survey has missed server 1. The newcomer and server 2 would be a majority of the wanted voters. */
+    @Test
+    void aNewcomerDoesNotLeadBesideAVoterThatItCannotReach() {
+        var cluster = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny()).start();
+        addLearners(cluster, List.of(2, 3, 4), 4);
+        cluster.nodes().forEach(Node::crash);
+        List.of(2, 3).forEach(server -> cluster.node(server).restartWith(new MemoryDisk()));
+        cluster.node(4).start();
+        cluster.runMillis(1_000);
+        cluster.node(4).replica().learn(Position.START, List.of(2, 3, 4), List.of(1, 2, 3, 4));
+        cluster.force(2, 3, 4);
+        cluster.network().drop(packet -> packet.from() % 2 != packet.to() % 2);
+        cluster.node(1).start();
+        cluster.force(1);
+
+        cluster.commit(5);
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.node(4).status().leader()).isZero();
+        cluster.network().heal();
+        cluster.moveTo(0, List.of(2, 3, 4));
+        cluster.commit(5);
+    }
+
+    @Test
+    void oneOfTwoNewcomersThatHaveRunOnStartsTheGroup() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        addLearners(cluster, List.of(3, 4, 5), 4, 5);
+        cluster.nodes().subList(0, 3).forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+
+        cluster.commit(1);
+        cluster.moveTo(0, List.of(3, 4, 5));
+        assertThat(cluster.awaitLeader().status().term()).isGreaterThan(Replica.TELLING_TERMS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md",
+            withExceptions = AssertionError.class)
+    void soDoesTheSecondIfTheFirstHasJustGotItsVote() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        addLearners(cluster, List.of(3, 4, 5), 4, 5);
+        cluster.awaitLeader().replica().moveTowards(List.of(3, 4, 5));
+        cluster.runMillis(200);
+        cluster.nodes().subList(0, 4).forEach(node -> node.restartWith(new MemoryDisk()));
         cluster.runMillis(1_000);
 
         cluster.forceAll();
@@ -405,6 +500,14 @@ class ForcingTest {
 
         cluster.commit(5);
         List.of(3, 4, 5).forEach(cluster::awaitCaughtUp);
+    }
+
+    private static void addLearners(Cluster cluster, List<Integer> wanted, int... learners) {
+        for (int learner : learners) {
+            cluster.awaitLeader().replica().moveTowards(wanted);
+            cluster.awaitCaughtUp(learner);
+            cluster.runMillis(200);
+        }
     }
 
     private static void move(Cluster cluster, List<Integer> voters) {

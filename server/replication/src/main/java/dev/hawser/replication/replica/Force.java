@@ -5,8 +5,11 @@ import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,8 +47,8 @@ final class Force {
     private Reach surveyed = Reach.NONE;
     private Position surveyedFloor = Position.START;
 
-    /** The end of the best log of which another replica has told since the order. */
-    private Position bestSeen = Position.START;
+    /** The end of the best log of which each other replica has told since the order. */
+    private final Map<Integer, Position> seen = new TreeMap<>();
 
     Force(Context context) {
         this.context = context;
@@ -74,13 +77,13 @@ final class Force {
         if (!ordered) {
             ordered = true;
             lacksData = false;
-            bestSeen = Position.START;
+            seen.clear();
             quietSinceMicros = context.listenedMicros();
         }
     }
 
-    void onAnswer(Message.Holding holding) {
-        bestSeen = bestSeen.max(holding.last());
+    void onAnswer(int from, Message.Holding holding) {
+        seen.merge(from, holding.last(), Position::max);
         if (holding.isStarting()) {
             quietSinceMicros = context.listenedMicros();
         }
@@ -128,6 +131,16 @@ final class Force {
         }
         long quietMicros = context.listenedMicros() - quietSinceMicros;
         long timeoutMicros = context.settings.electionTimeoutMicros();
+        boolean takesAVote = participant.status().leader() == 0 && mayJoinEmptiedVoters(participant);
+        if (takesAVote && context.isAdmitted()) {
+            // A newcomer that has run on has lost nothing, and needs the order only to stand.
+            inquire(participant);
+            if (quietMicros >= INCOMPLETE_TIMEOUTS * timeoutMicros) {
+                ordered = false;
+                assumeVoters(participant, participant.voters());
+            }
+            return List.of();
+        }
         if (context.isAdmitted() || participant.status().leader() != 0) {
             // A leader may be about to give up. If it does not, the order must not strike at some later outage.
             if (context.isAdmitted() || quietMicros >= INCOMPLETE_TIMEOUTS * timeoutMicros) {
@@ -141,20 +154,22 @@ final class Force {
             passed.clear();
             skipTerms(participant, furthest.last().term());
         }
-        context.acceptLoss(surveyed.last().min(surveyedFloor));
-        Set<Integer> others = new TreeSet<>(holders);
-        others.addAll(participant.voters());
-        others.remove(context.self);
-        others.forEach(server -> context.send(server, new Message.Inquiry()));
+        context.acceptLoss(leastAccepted());
+        inquire(participant);
 
         boolean isEmpty = participant.last().equals(Position.START);
+        Position bestSeen = bestSeenOn(seen.keySet());
         boolean missesALog = participant.last().max(bestSeen).isBefore(surveyed.last());
-        if (quietMicros < (lacksData || isEmpty || missesALog ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
+        if (quietMicros
+                < (lacksData || isEmpty || missesALog || takesAVote ? INCOMPLETE_TIMEOUTS : 1) * timeoutMicros) {
             return List.of();
         }
         context.force(furthest);
-        if (!isEmpty && areVotersGone(participant) && !participant.last().isBefore(bestSeen.max(surveyed.last()))) {
-            assumeVoters(participant);
+        if (!isEmpty && hasBestLog(participant) && areVotersGone(participant)) {
+            // Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter in common.
+            assumeVoters(participant, wanted);
+        } else if (takesAVote) {
+            assumeVoters(participant, participant.voters());
         }
         // The replica keeps the order until the directory, which may be stopped too, has said who should vote.
         ordered = wanted.isEmpty();
@@ -165,6 +180,21 @@ final class Force {
                 : List.of();
     }
 
+    private Position leastAccepted() {
+        return surveyed.last().min(surveyedFloor);
+    }
+
+    private void inquire(Participant participant) {
+        Set<Integer> others = new TreeSet<>(holders);
+        others.addAll(participant.voters());
+        others.remove(context.self);
+        others.forEach(server -> context.send(server, new Message.Inquiry()));
+    }
+
+    private boolean hasBestLog(Participant participant) {
+        return !participant.last().isBefore(bestSeenOn(seen.keySet()).max(surveyed.last()));
+    }
+
     /** The directory's word on the holders counts only against a log that is older than its floor, as it may be the older one itself. */
     private boolean areVotersGone(Participant participant) {
         List<Integer> voters = participant.voters();
@@ -173,12 +203,32 @@ final class Force {
                 && 2 * voters.stream().filter(holders::contains).count() <= voters.size();
     }
 
-    /** Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter in common. */
-    private void assumeVoters(Participant participant) {
-        Set<Integer> voters = new TreeSet<>(wanted);
+    /**
+     * Tells whether this replica has the best log but no vote, and no voter has a log that the order lets anybody back. The voters must be
+     * odd in number. A majority of them and this replica then includes a majority of them alone, so one that is out of reach cannot lead
+     * beside it.
+     */
+    private boolean mayJoinEmptiedVoters(Participant participant) {
+        List<Integer> voters = participant.voters();
+        return !voters.contains(context.self)
+                && voters.size() % 2 == 1
+                && hasBestLog(participant)
+                && bestSeenOn(voters).isBefore(leastAccepted());
+    }
+
+    private Position bestSeenOn(Collection<Integer> servers) {
+        return servers.stream()
+                .map(server -> seen.getOrDefault(server, Position.START))
+                .reduce(Position.START, Position::max);
+    }
+
+    private void assumeVoters(Participant participant, List<Integer> others) {
+        Set<Integer> voters = new TreeSet<>(others);
         voters.add(context.self);
         LOG.warn(
-                "Most voters in the best log of group {} are gone. It goes on with servers {}.", context.group, voters);
+                "The voters in the best log of group {} cannot elect it. The group goes on with servers {}.",
+                context.group,
+                voters);
         participant.assumeVoters(List.copyOf(voters));
     }
 }

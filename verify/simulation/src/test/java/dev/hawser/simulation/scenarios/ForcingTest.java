@@ -6,7 +6,10 @@ import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.Replica;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
@@ -132,6 +135,36 @@ class ForcingTest {
         }
         moving.append(mover.client(), lists);
         moving.recoverAndJudge(mover.client());
+    }
+
+    /** The newcomer's acknowledgements are lost, so it gets the whole log but no vote. */
+    @Test
+    void aGroupGoesOnFromItsNewcomerWhenAllVotersHaveLostTheirDisks() {
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(operator.client(), lists);
+        List<SimulatedServer> voters = story.cluster.stores();
+        SimulatedServer newcomer = story.cluster.addServer(true, false);
+        newcomer.start();
+        story.cluster.awaitReady();
+        Runnable hear = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> from != newcomer.id()
+                        || to.kind() != Mailbox.Kind.RAFT
+                        || !(Envelope.decode(parcel).message() instanceof Message.Ack));
+        operator.order("drain", Order.forServer(3));
+        story.passMillis(5_000);
+        assertThat(operator.replica(newcomer, 1).orElseThrow().learners()).contains(newcomer.id());
+        voters.forEach(voter -> voter.swapDisk(new SimulatedDisk(new Dice(voter.id()))));
+        hear.run();
+        voters.forEach(SimulatedServer::start);
+        story.passMillis(3_000);
+
+        story.await(force());
+        story.passMillis(15_000);
+
+        assertThat(story.length(story.connect(), lists.get(0))).isOne();
+        assertThat(new Operator(story).awaitStatus(ClusterStatus::settled).groups())
+                .allMatch(group -> group.wanted().equals(List.of(1, 2, newcomer.id())));
     }
 
     private static boolean settlesGroupOne(Mailbox to, byte[] parcel) {
