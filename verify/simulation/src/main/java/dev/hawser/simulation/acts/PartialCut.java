@@ -1,5 +1,6 @@
 package dev.hawser.simulation.acts;
 
+import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.kernel.runtime.Micros;
@@ -15,7 +16,8 @@ import java.util.List;
 
 /**
  * The path between a gateway and one store breaks, while a third server reaches both. Every group keeps a majority, so no
- * transaction may fail, and no process needs to move.
+ * transaction may fail, and no process needs to move. Only a retention of outcomes that is shorter than the hold-up can end one, which
+ * must then commit under a new id.
  */
 public final class PartialCut {
     private static final int ROUNDS = 16;
@@ -49,6 +51,7 @@ public final class PartialCut {
         stage.timeline().note(() -> "act: " + gateway + " is cut " + direction + " from " + store);
         Runnable mend = cluster.network().sever(gateway::equals, store::equals, direction);
         List<Job> jobs = new ArrayList<>();
+        List<Job> outlived = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
             // Beyond the session's limit, which may be tiny here, a refusal is what is promised.
             int limit = cluster.shape().gateway().commitsPerSession();
@@ -56,17 +59,49 @@ public final class PartialCut {
                     () -> jobs.stream().filter(Job::isInFlight).count() < limit,
                     Stage.RECOVERY_MICROS,
                     () -> "some commit of " + client + " ends during a partial cut");
-            Plan plan = Plan.appending(
-                    stage.shares().stream().map(stage.audit().lists()::fresh).toList());
-            jobs.add(stage.audit().start(client, plan, TransactionOptions.DEFAULT));
+            Job job = start(client);
+            jobs.add(job);
+            var unused = job.ended().thenRun(() -> {
+                if (hasOutlivedItsId(job)) {
+                    outlived.add(job);
+                }
+            });
             stage.timeline().runFor(ROUND_MICROS);
         }
         for (Job job : jobs) {
-            cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " ends during a partial cut");
-            Violation.require(
-                    job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
+            awaitEnd(job);
+            if (!outlived.contains(job)) {
+                requireCommit(job);
+            }
+        }
+        for (int i = 0; i < outlived.size(); i++) {
+            requireCommit(awaitEnd(start(client)));
         }
         mend.run();
         new Recovery(stage).play(List.of(client));
+    }
+
+    private Job start(SimulatedClient client) {
+        Plan plan = Plan.appending(
+                stage.shares().stream().map(stage.audit().lists()::fresh).toList());
+        return stage.audit().start(client, plan, TransactionOptions.DEFAULT);
+    }
+
+    private Job awaitEnd(Job job) {
+        return cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " ends during a partial cut");
+    }
+
+    private static void requireCommit(Job job) {
+        Violation.require(
+                job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
+    }
+
+    /** Tells whether a job that has just ended was refused for the age of its id, and rightly so. */
+    private boolean hasOutlivedItsId(Job job) {
+        return cluster.shape().forgetsSoon()
+                && job.outcome() instanceof Outcome.Refused<?> refused
+                && refused.message().contains("older than the cluster keeps outcomes")
+                && cluster.highestClockMicros() - refused.id().birth()
+                        > cluster.shape().store().shortRetentionMicros();
     }
 }
