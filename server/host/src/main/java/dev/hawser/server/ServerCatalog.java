@@ -147,6 +147,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public long risingVersion() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.history().risingVersion();
+    }
+
+    @Override
     public boolean agreesWith(Bookmark bookmark) {
         return control.copy().agreesWith(bookmark);
     }

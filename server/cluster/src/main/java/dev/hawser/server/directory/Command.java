@@ -536,6 +536,9 @@ public sealed interface Command extends Message {
      * @param movingTo where the next one goes, or 0
      */
     record RecallMoves(int share, int teller, int moves, int group, int movingTo) implements Command {
+        /** A group that the directory has lost may have numbered later moves, of which other groups keep notes. */
+        private static final int SKIPPED_MOVES = 1_000;
+
         /** Tells whether the entry lacks any of this. Without a force it lacks at most the end of the move that is under way. */
         public boolean isNewsTo(ShareEntry entry) {
             boolean isSealedForAnother = moves == entry.moves()
@@ -546,12 +549,15 @@ public sealed interface Command extends Message {
             return !entry.deleting() && (moves > entry.moves() || isSealedForAnother);
         }
 
-        /** A group that has been heard is believed only if the entry names it. Any other may keep a copy that was given up. */
+        /**
+         * A group that has been heard is believed only if the entry names it. Any other may keep a copy that was given up. News of a move
+         * to a lost group waits until all groups have been heard, as the share may have gone on from there to one of them.
+         */
         public boolean changes(Directory directory) {
             ShareEntry entry = directory.shares().get(share);
             return entry != null
                     && isNewsTo(entry)
-                    && Math.max(group, movingTo) <= directory.layout().groupCount()
+                    && (!namesLostGroup(directory) || directory.layout().unheardGroups().isEmpty())
                     && (teller == entry.group()
                             || teller == entry.movingTo()
                             || directory.layout().unheardGroups().contains(teller));
@@ -561,9 +567,18 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             ShareEntry entry = directory.shares().get(share);
-            return entry != null && changes(directory)
-                    ? state.with(directory.with(directory.shares().with(entry.placed(group, moves, movingTo))))
-                    : state;
+            if (entry == null || !changes(directory)) {
+                return state;
+            }
+            // A teller whose log lacks the move that has left the share with it looks for the latest sealed copy.
+            ShareEntry next = namesLostGroup(directory)
+                    ? entry.placed(teller, moves + SKIPPED_MOVES, 0)
+                    : entry.placed(group, moves, movingTo);
+            return state.with(directory.with(directory.shares().with(next)));
+        }
+
+        private boolean namesLostGroup(Directory directory) {
+            return Math.max(group, movingTo) > directory.layout().groupCount();
         }
 
         @Override

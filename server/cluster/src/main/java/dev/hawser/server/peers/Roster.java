@@ -13,4 +13,7 @@ public interface Roster {
 
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);
+
+    /** Returns the version of this server's copy of the directory, as a number that also rises across a force, or 0 if it has none. */
+    long risingVersion();
 }

@@ -75,6 +75,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public long risingVersion() {
+        return 0;
+    }
+
+    @Override
     public boolean agreesWith(Bookmark bookmark) {
         return true;
     }

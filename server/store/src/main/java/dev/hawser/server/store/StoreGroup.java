@@ -92,7 +92,10 @@ public final class StoreGroup {
         replica = started;
         context.heap().noteReplica(context.group(), state.heapUse());
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
-            if (leader != null) {
+            if (message instanceof ToGroup.AskVersion ask) {
+                context.sendToReplica(
+                        server, new ToGroup.Version(ask.request(), context.roster().risingVersion()));
+            } else if (leader != null) {
                 leader.handle(server, message);
             }
         });

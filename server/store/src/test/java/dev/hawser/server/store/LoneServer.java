@@ -64,6 +64,11 @@ public final class LoneServer implements Mesh, Roster {
     }
 
     @Override
+    public long risingVersion() {
+        return 0;
+    }
+
+    @Override
     public boolean agreesWith(Bookmark bookmark) {
         return true;
     }

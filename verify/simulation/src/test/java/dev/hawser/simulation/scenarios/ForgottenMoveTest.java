@@ -107,6 +107,108 @@ class ForgottenMoveTest {
         assertThat(add(1)).isEqualTo(112);
     }
 
+    /** The share's new group and a gateway are cut off, and go on with the history that the force has lost. */
+    @Test
+    void aShareIsNotDeletedInItsOldGroupWhileTheNewOneGivesItToACreator() {
+        SimulatedServer stale = story.cluster.addServer(false, true);
+        stale.start();
+        moveTo(3);
+        SimulatedClient creator = story.cluster.connect(story.cluster.newClient(0, List.of(stale)), List.of());
+        List<String> apart = List.of(stale.host(), stores.get(2).host(), creator.name());
+        Runnable meet = story.cluster.network().partition(apart::contains, host -> !apart.contains(host));
+        forceTheDirectory(story.cluster.servers().stream()
+                .filter(server -> !apart.contains(server.host()))
+                .toList());
+        Runnable hear = story.cluster.meshes().tap((from, to, parcel) -> !recallsMoves(to, parcel));
+        start(2, 4);
+        SimulatedClient deleter =
+                story.cluster.connect(story.cluster.newClient(0, List.of(story.gateway())), List.of());
+        var deletion = deleter.hawser().deleteAsync(SHARE).handle((done, failure) -> String.valueOf(failure));
+        story.passMillis(15_000);
+
+        var boxes = story.await(creator.hawser().createAsync(List.of(SHARE)))
+                .get(0)
+                .counter("boxes");
+        assertThat(story.await(creator.hawser().runAsync(tx -> boxes.add(tx, 10))))
+                .isInstanceOf(Outcome.Committed.class);
+        hear.run();
+        meet.run();
+        story.passMillis(5_000);
+
+        assertThat(add(1)).isEqualTo(111);
+        assertThat(story.await(deletion)).contains("since the directory was forced");
+        assertThat(story.await(deleter.hawser().deleteAsync(SHARE))).isTrue();
+    }
+
+    @Test
+    void aShareThatWasSealedForALostGroupGoesOnWhereItWasAndCanMove() {
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskHolding && to.number() == 5);
+        growToFive();
+        moveTo(5);
+        forceTheDirectory();
+        start(2, 3, 4);
+
+        assertThat(add(1)).isEqualTo(101);
+        moveTo(3);
+        assertThat(add(1)).isEqualTo(102);
+    }
+
+    @Test
+    void aShareWhoseOnlyCopyIsInALostGroupIsNamedAndCanBeDeleted() {
+        growToFive();
+        moveTo(5);
+        forceTheDirectory();
+        start(2, 3, 4);
+
+        assertThat(admin("status", Order.forGroup(null))).contains("'" + SHARE + "'");
+        assertThat(story.await(story.cluster.connect(List.of()).hawser().deleteAsync(SHARE)))
+                .isTrue();
+        assertThat(add(1)).isOne();
+    }
+
+    @Test
+    void aShareThatHasPassedThroughALostGroupIsNotTakenBackByItsFirst() {
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskHolding && to.number() != 2);
+        growToFive();
+        moveTo(5);
+        moveTo(3);
+        add(10);
+        forceTheDirectory();
+        start(2, 4);
+        assertThat(entry().moves()).isZero();
+
+        start(3);
+
+        assertThat(entry().group()).isEqualTo(3);
+        assertThat(add(1)).isEqualTo(111);
+    }
+
+    @Test
+    void ofTwoCopiesThatWereSealedForALostGroupTheLaterGoesOn() {
+        Runnable mend = Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.AskHolding ask && ask.asker() != 5);
+        growToFive();
+        moveTo(5);
+        moveTo(3);
+        add(10);
+        moveTo(5);
+        forceTheDirectory();
+        mend.run();
+        start(2, 3, 4);
+
+        assertThat(add(1)).isEqualTo(111);
+        moveTo(3);
+        assertThat(add(1)).isEqualTo(112);
+    }
+
+    /** Group 5 gets a server of its own, which the stories leave off after the force. */
+    private void growToFive() {
+        story.cluster.addServer(true, false).start();
+        story.passMillis(3_000);
+        admin("grow", Order.forGroups(5));
+        story.passMillis(3_000);
+    }
+
     private static boolean recallsMoves(Mailbox to, byte[] parcel) {
         if (to.kind() != Mailbox.Kind.GROUP || to.number() != 0) {
             return false;
@@ -129,7 +231,11 @@ class ForgottenMoveTest {
 
     /** The directory's server has lost its disk, and only an old copy on the gateway is left to go on from. */
     private void forceTheDirectory() {
-        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        forceTheDirectory(story.cluster.servers());
+    }
+
+    private void forceTheDirectory(List<SimulatedServer> stopped) {
+        stopped.forEach(SimulatedServer::cutPower);
         story.gateway().swapDisk(gatewaysOldDisk);
         story.gateway().start();
         stores.get(0).swapDisk(new SimulatedDisk(new Dice(1)));

@@ -14,6 +14,7 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
@@ -153,6 +154,20 @@ class ForkedDirectoryTest {
                 .isFalse();
 
         assertThat(keeps(gateway, "yard")).isFalse();
+    }
+
+    @Test
+    void aGroupOnAnOldDiskDoesNotVouchForAShareWhoseDeletionItHadNoted() {
+        cluster = start(Shape.plain(1, 2, 2));
+
+        assertThat(keepsAShareThatIsThenDeleted(List.of(2), List.of())).isFalse();
+    }
+
+    @Test
+    void norDoesOneWhoseLeaderHasRunOnWithoutTheNoteAndWithoutNewsOfTheDirectory() {
+        cluster = start(Shape.plain(3, 6, 2));
+
+        assertThat(keepsAShareThatIsThenDeleted(List.of(4, 5), List.of(6))).isFalse();
     }
 
     @Test
@@ -447,6 +462,59 @@ class ForkedDirectoryTest {
         assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
     }
 
+    /**
+     * Group 2 loses the note of a ticket, whose order is still on its way, and no witness is heard. A gateway with an old copy of the
+     * directory is then asked to keep the share.
+     *
+     * @param lagging the replicas that miss the note and all news of the directory
+     */
+    private boolean keepsAShareThatIsThenDeleted(List<Integer> rolledBack, List<Integer> lagging) {
+        SimulatedServer gateway = cluster.gateways().get(0);
+        SimulatedServer other = addServer(false);
+        put(gateway, "first", "takes group 1");
+        put(gateway, "yard", "box");
+        SimulatedClient deleter = cluster.connect(cluster.newClient(0, List.of(other)), List.of());
+        List<SimulatedDisk> copies = copyDisks(cluster.servers());
+        passSeconds(2);
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.AskKept);
+        cluster.meshes().tap((from, to, parcel) -> {
+            boolean isKeptOld = to.server() == gateway.id() || lagging.contains(to.server());
+            return messagesForServer(to, parcel).stream()
+                    .noneMatch(message -> message instanceof ToServer.Remembered
+                            || (isKeptOld
+                                    && (message instanceof ToServer.DirectoryUpdate
+                                            || message instanceof ToServer.Decided)));
+        });
+        List<Runnable> held = new ArrayList<>();
+        var noted = new CompletableFuture<Void>();
+        Runnable stopHolding = cluster.meshes().tap((from, to, parcel) -> {
+            if (messagesForServer(to, parcel).stream().anyMatch(ToServer.Agreed.class::isInstance)) {
+                noted.complete(null);
+            }
+            if (noted.isDone() && from == other.id() && to.kind() == Mailbox.Kind.GROUP && to.number() == 0) {
+                held.add(() -> cluster.meshes().deliverLate(from, to, parcel));
+                return false;
+            }
+            return to.kind() != Mailbox.Kind.RAFT || !lagging.contains(to.server());
+        });
+        var unused = deleter.hawser().deleteAsync("yard");
+        cluster.timeline().runFor(Micros.ofMillis(100));
+        deleter.hawser().close();
+        other.cutPower();
+        stopHolding.run();
+        putBack(rolledBack, copies);
+
+        CompletableFuture<Boolean> keeping = askToKeep(gateway, "yard");
+        passSeconds(1);
+        held.forEach(Runnable::run);
+        passSeconds(1);
+        ShareEntry yard = cluster.server(1).catalog().share("yard");
+        if (yard != null && !yard.deleting()) {
+            throw new IllegalStateException("The order has not struck the share.");
+        }
+        return await(keeping);
+    }
+
     private static boolean isAnOrderToForce(Mailbox to, byte[] parcel) {
         return messagesForServer(to, parcel).stream().anyMatch(ToServer.ForceRejoin.class::isInstance);
     }
@@ -468,13 +536,17 @@ class ForkedDirectoryTest {
 
     /** Tells whether the gateway promises that no earlier deletion can strike the share. */
     private boolean keeps(SimulatedServer gateway, String share) {
+        return await(askToKeep(gateway, share));
+    }
+
+    private CompletableFuture<Boolean> askToKeep(SimulatedServer gateway, String share) {
         var keeping = new CompletableFuture<Boolean>();
         gateway.catalog()
                 .keep(
                         List.of(share),
                         gateway.process().newLoop("creator", 10),
                         Answer.of(keeping::complete, problem -> keeping.complete(false)));
-        return await(keeping);
+        return keeping;
     }
 
     private void assertHasStopped(SimulatedServer server) {

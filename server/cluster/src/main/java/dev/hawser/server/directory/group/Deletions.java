@@ -38,7 +38,8 @@ import java.util.function.LongFunction;
  * and can then <em>vouch</em> for a server's copy of the directory: no ticket is of a later version, and the share has not left the group
  * since. If such a copy has no note, then each ticket's note has been taken away, by an order that made the ticket lapse.
  * Groups compare {@linkplain History#risingVersion rising versions}, since a history that a force has lost may have got further.
- * Such a history may also have the share in another group, so a leader that knows better does not vouch for it at all.
+ * Such a history may also have the share in another group, which may know no better. So after a force no ticket is drawn until all groups
+ * have told the directory of their moves.
  */
 public final class Deletions {
     private final Loop loop;
@@ -120,13 +121,22 @@ public final class Deletions {
                 // A creation has taken the note away already, and later ones would not know of this ticket.
                 askToConfirm(id, confirmation, answer);
             } else {
-                noteInGroup(share, Objects.requireNonNull(copy.latest()).history(), answer.after(confirmation.ask()));
+                noteInGroup(share, Objects.requireNonNull(copy.latest()), answer.after(confirmation.ask()));
             }
         }));
     }
 
     /** Answers with a ticket of the version, once the group that has the share in that version has logged it. */
-    private void noteInGroup(ShareEntry share, History history, Answer<Ticket> answer) {
+    private void noteInGroup(ShareEntry share, Directory directory, Answer<Ticket> answer) {
+        List<Integer> unheard = directory.layout().unheardGroups();
+        if (!unheard.isEmpty()) {
+            answer.fail(new Problem(
+                    Problem.Code.UNAVAILABLE,
+                    "'%s' cannot be deleted until groups %s have had a leader since the directory was forced; see 'hawser status'"
+                            .formatted(share.name(), unheard)));
+            return;
+        }
+        History history = directory.history();
         var first = new First<>(answer);
         long deadlineMicros = loop.nowMicros() + paths.silence().patienceMicros();
         repeatUntil(first, () -> {
