@@ -1,6 +1,6 @@
 # A force cannot start a group whose only log is a newcomer's
 
-Reports: none. Harm: hang. State: open.
+Reports: none. Harm: hang. State: partly fixed.
 
 **Found by** a reviewer of the fixes for forces.
 
@@ -8,11 +8,17 @@ Reports: none. Harm: hang. State: open.
 
 **Cause.** The empty voters [back no log below the order's floor](a-force-passes-over-the-best-log.md), and a replica that is no voter by its own log never stands. The guide's way out is to empty the newcomer's folder, which gives up the only copy.
 
-**Fix.** None was tried. Let a forced learner with the best surveyed log assume the wanted voters (`Raft.assumeMembers`), but only if no replica that votes has a log which reaches the order's floor.
-Otherwise its majority and that of the logged voters need not overlap, and there could be two leaders.
+**Fix.** A replica with the best surveyed log and no vote stands for election if, for the long wait of a force, no voter tells of a log that reaches the order's floor. It assumes the voters of its log and itself (`Raft.assumeMembers`), which is the step that its leader would have taken next.
+If those voters are odd in number, each of its majorities includes one of theirs, so no voter that is out of reach can lead beside it. Assuming the wanted voters, as was first proposed, gives two leaders.
+A newcomer that has never restarted obeys the order too, and stays admitted.
 
-**Cost.** None.
+**What is left.** The log has an even number of voters while two replicas of a group move at once, from the first one's promotion until an old voter's removal. With voters 1 to 4, newcomer 5 could win with 1 and 2, while 3, out of reach and with the removal of 1 in its log, wins with 4.
+So it does not stand then. A safe way would have to copy its log to a voter without a leader, which was not built.
 
-**Test.** `ForcingTest.aGroupStartsThoughItsOnlyLogIsANewcomers` is expected to fail.
+**Cost.** Such a group starts 4.5 s after the order. The newcomer now [raises the order's floor](a-force-passes-over-a-newcomer.md).
 
-**For users.** If all voters of a group lose their data while a new replica is catching up, `force-rejoin` cannot start the group from that replica's copy; it starts only once that server's folder has been emptied.
+**Test.** `ForcingTest.aGroupStartsThoughItsOnlyLogIsANewcomers`, `suchAGroupFinishesItsMoveThoughTheNewcomerRestartsAtAnyMoment`, `oneOfTwoNewcomersThatHaveRunOnStartsTheGroup` and the simulation's `ForcingTest.aGroupGoesOnFromItsNewcomerWhenAllVotersHaveLostTheirDisks` failed before the fix.
+`aNewcomerDoesNotLeadBesideAVoterThatItCannotReach` fails if the wanted voters are assumed. 1,500 random runs with one or two newcomers, hidden voters, cuts, restarts and more forces lost nothing, and all ended their moves.
+`soDoesTheSecondIfTheFirstHasJustGotItsVote` is expected to fail. The Spin models have no forces. It was not tried on real servers.
+
+**For users.** If two replicas of a group are moving, and all voters lose their data just after the first newcomer has got its vote, `force-rejoin` cannot start the group from the second one's copy, and may go on without what only that copy has.

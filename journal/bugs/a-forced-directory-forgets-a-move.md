@@ -11,6 +11,6 @@ If the source had freed its copy, the next move never ended. If the first move h
 
 **Fix.** A leader whose log is ahead of the directory tells it so (`RecallMoves`). A sealed copy goes only to the target that it was sealed for, or to a holder that has lost the share. A forced directory marks every group as unheard, until its leader has proved its lead and has nothing left to tell. While any group is unheard, a group that was forced serves nobody.
 
-**Cost.** If the directory and another group are both forced, that group stays unavailable until every group has had a leader. `status` names those that are awaited. Groups that were not forced do not wait. The directory has two more commands and a flag for each group, and `AskPiece` has a flag. By reading, a share that had left for a group which the directory has lost as well cannot move until the cluster has a group of that number again.
+**Cost.** If the directory and another group are both forced, that group stays unavailable until every group has had a leader. `status` names those that are awaited. Groups that were not forced do not wait. The directory has two more commands and a flag for each group, and `AskPiece` has a flag. At first a share that had left for a group which the directory has lost as well [was stuck](a-share-that-left-for-a-lost-group-is-stuck.md).
 
 **Test.** `ForgottenMoveTest`, all four of which failed before the fix. Three in ten runs of the act `ForcedMoves` now force the directory, and half of those a group as well. Without the fix, 23 of 100 runs of the act failed.

@@ -23,4 +23,4 @@ It also fails for a group's shares if the version that the group has logged was 
 **Review.** A second person read the argument against moves, called-off moves, deposed leaders and forced groups, and found no hole there. It broke after a force of the directory, which uses versions again: a gateway that still had the lost history had a higher version than a new ticket, so a group vouched for a share whose deletion had begun.
 Groups now compare the number of forces first. A force may also lose a move, so that the ticket is noted in another group. So the question carries the directory's bookmark, and a leader of another history ignores it.
 `ForkedDirectoryTest.aGroupDoesNotVouchForAHistoryThatAForceHasLost` failed before each of these changes, though the second alone now passes it. It asks that gateway directly, as the story's own process had left it by then.
-Two suspicions have no story yet: a gateway and a leader that both still have a lost history, after a force that has also lost a move of the share; and a group that goes on from old disks without a force.
+Two further suspicions proved true, and are mended: [a force that has lost a move](a-share-is-deleted-in-the-group-that-it-has-left.md), and [a group on old disks](old-disks-vouch-for-a-share-that-is-being-deleted.md).

@@ -1,0 +1,15 @@
+# A force lets voters with old logs pass over a newcomer that has all the data
+
+Reports: none. Harm: lost data. State: fixed.
+
+**Found by** the developer of [a fix](a-force-cannot-start-from-a-newcomer.md).
+
+**How it showed.** In a story. A newcomer had caught up and had no vote yet, when all voters started on old copies of their folders. The force elected one of those, and lost 20 commits that the running newcomer had.
+
+**Cause.** A learner added nothing to the order's floor, as it could not stand for election.
+
+**Fix.** It now can, so it adds what it knows to be committed. That leaves out [the one case in which it still cannot stand](a-force-cannot-start-from-a-newcomer.md).
+
+**Cost.** If that newcomer fails between the survey and the election, the group needs a second force, as it does for a voter.
+
+**Test.** `ForcingTest.votersWithOldLogsDoNotPassOverANewcomerThatHasMore`, which failed before the fix.
