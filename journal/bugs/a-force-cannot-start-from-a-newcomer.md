@@ -21,4 +21,4 @@ So it does not stand then. A safe way would have to copy its log to a voter with
 `aNewcomerDoesNotLeadBesideAVoterThatItCannotReach` fails if the wanted voters are assumed. 1,500 random runs with one or two newcomers, hidden voters, cuts, restarts and more forces lost nothing, and all ended their moves.
 `soDoesTheSecondIfTheFirstHasJustGotItsVote` is expected to fail. The Spin models have no forces. It was not tried on real servers.
 
-**For users.** If two replicas of a group are moving, and all voters lose their data just after the first newcomer has got its vote, `force-rejoin` cannot start the group from the second one's copy, and may go on without what only that copy has.
+**For users.** If two replicas of a group are moving, and all voters lose their data just after the first newcomer has got its vote, `force-rejoin` cannot start the group from the second one's copy; it starts only once that server's folder has been emptied.

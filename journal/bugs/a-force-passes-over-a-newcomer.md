@@ -8,7 +8,7 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** A learner added nothing to the order's floor, as it could not stand for election.
 
-**Fix.** It now can, so it adds what it knows to be committed. That leaves out [the one case in which it still cannot stand](a-force-cannot-start-from-a-newcomer.md).
+**Fix.** It now can, so it adds what it knows to be committed. In [the one case in which it still cannot stand](a-force-cannot-start-from-a-newcomer.md), the group then stays stopped, and loses nothing.
 
 **Cost.** If that newcomer fails between the survey and the election, the group needs a second force, as it does for a voter.
 

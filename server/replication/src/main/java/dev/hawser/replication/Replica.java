@@ -49,12 +49,10 @@ public interface Replica {
 
     /**
      * Returns what this replica adds to the floor of an order: all that it holds and knows to be committed, as the directory's floor lacks a
-     * move that has not settled. A learner beside an even number of voters adds nothing, because not even a force lets it stand for election.
+     * move that has not settled.
      */
-    default Position floorForForce(int self) {
-        ReplicaStatus status = status();
-        boolean neverStands = status.learners().contains(self) && status.voters().size() % 2 == 0;
-        return neverStands ? Position.START : committed().min(reach().last());
+    default Position floorForForce() {
+        return committed().min(reach().last());
     }
 
     /**

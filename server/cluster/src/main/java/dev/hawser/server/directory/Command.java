@@ -557,7 +557,8 @@ public sealed interface Command extends Message {
             ShareEntry entry = directory.shares().get(share);
             return entry != null
                     && isNewsTo(entry)
-                    && (!namesLostGroup(directory) || directory.layout().unheardGroups().isEmpty())
+                    && (!namesLostGroup(directory)
+                            || directory.layout().unheardGroups().isEmpty())
                     && (teller == entry.group()
                             || teller == entry.movingTo()
                             || directory.layout().unheardGroups().contains(teller));

@@ -82,7 +82,7 @@ final class ReplicaSupervisor {
 
     ReplicaReport report(long overdueIndex) {
         int self = control.self();
-        var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce(self));
+        var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce());
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 

@@ -166,7 +166,8 @@ final class Force {
         }
         context.force(furthest);
         if (!isEmpty && hasBestLog(participant) && areVotersGone(participant)) {
-            // Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter in common.
+            // Each replica that does this names the wanted voters and itself, so the majorities of any two have a voter
+            // in common.
             assumeVoters(participant, wanted);
         } else if (takesAVote) {
             assumeVoters(participant, participant.voters());

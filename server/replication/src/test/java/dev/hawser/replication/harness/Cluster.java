@@ -178,7 +178,7 @@ public final class Cluster {
         Reach furthest =
                 running.stream().map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
         Position floor = running.stream()
-                .map(node -> node.replica(group).floorForForce(node.id()))
+                .map(node -> node.replica(group).floorForForce())
                 .reduce(floor(group), Position::max);
         ordered.forEach(node -> node.replica(group).forceRejoin(furthest, floor));
     }

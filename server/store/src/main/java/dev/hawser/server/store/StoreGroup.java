@@ -94,7 +94,8 @@ public final class StoreGroup {
         context.courier().open(Mailbox.Kind.GROUP, context.group(), ToGroup::read, (server, message) -> {
             if (message instanceof ToGroup.AskVersion ask) {
                 context.sendToReplica(
-                        server, new ToGroup.Version(ask.request(), context.roster().risingVersion()));
+                        server,
+                        new ToGroup.Version(ask.request(), context.roster().risingVersion()));
             } else if (leader != null) {
                 leader.handle(server, message);
             }

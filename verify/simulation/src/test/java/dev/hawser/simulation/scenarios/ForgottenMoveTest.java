@@ -126,9 +126,8 @@ class ForgottenMoveTest {
         var deletion = deleter.hawser().deleteAsync(SHARE).handle((done, failure) -> String.valueOf(failure));
         story.passMillis(15_000);
 
-        var boxes = story.await(creator.hawser().createAsync(List.of(SHARE)))
-                .get(0)
-                .counter("boxes");
+        var boxes =
+                story.await(creator.hawser().createAsync(List.of(SHARE))).get(0).counter("boxes");
         assertThat(story.await(creator.hawser().runAsync(tx -> boxes.add(tx, 10))))
                 .isInstanceOf(Outcome.Committed.class);
         hear.run();
