@@ -327,6 +327,43 @@ class LostFilesTest {
         }
     }
 
+    /** Server 1 is not told of its removal, so its log still has both as voters. */
+    @Test
+    void aSoleVotersPredecessorDoesNotGoOnWithItsEmptyDiskWithoutAForce() {
+        var cluster = new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start();
+        cluster.moveTo(0, List.of(2));
+        int kept = cluster.committed();
+        cluster.commit(5);
+        cluster.node(1).restart();
+        cluster.node(2).restartWith(new MemoryDisk());
+
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        cluster.history(0).giveUpAfter(kept);
+        cluster.forceAll();
+        cluster.moveTo(0, List.of(2));
+        cluster.commit(1);
+    }
+
+    @Test
+    void aSoleVotersMoveNeedsNoForceAfterALossOfPowerAtAnyMoment() {
+        for (int millis = 0; millis < 150; millis++) {
+            var cluster = new Cluster(millis, 2, 1, 1, ReplicationSettings.tiny()).start();
+            cluster.node(2).restartWith(new MemoryDisk());
+            cluster.runMillis(100);
+            for (int passed = 0; passed < millis; passed++) {
+                cluster.leader(0).ifPresent(leader -> leader.replica().moveTowards(List.of(2)));
+                cluster.runMillis(1);
+            }
+
+            cluster.nodes().forEach(Node::restart);
+
+            cluster.moveTo(0, List.of(2));
+            cluster.commit(1);
+        }
+    }
+
     /** The order has only the term of the best log. Server 1 has heard of a far later one, and has no entry of it. */
     @Test
     void aForceDoesNotUseALostTermThatFollowsOneWhichNoSurveyedLogShows() {

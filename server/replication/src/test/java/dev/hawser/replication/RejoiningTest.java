@@ -267,6 +267,9 @@ class RejoiningTest {
 
         pair.node(1).restart();
         pair.node(2).restartWith(new MemoryDisk());
+        pair.runMillis(1_000);
+        // One of two voters may have gone on alone, so this takes an order, which must lose nothing here.
+        pair.forceAll();
 
         pair.commit(1);
     }
