@@ -9,6 +9,7 @@ import java.util.List;
  * @param committedIndex the highest index that it has heard to be committed, whether or not it holds that entry
  * @param voters the committed voters
  * @param learners the members that do not vote yet
+ * @param electors the voters by its newest entry, committed or not, of whom it needs a majority to be elected
  * @param waitingFor while rejoining, the servers that it has yet to hear from
  * @param incomplete whether it has dropped damaged data that may have been confirmed, and has not fetched it again yet
  */
@@ -20,6 +21,7 @@ public record ReplicaStatus(
         long committedIndex,
         List<Integer> voters,
         List<Integer> learners,
+        List<Integer> electors,
         List<Integer> waitingFor,
         boolean incomplete) {
 

@@ -173,11 +173,19 @@ final class SurveyedGroup {
         return Optional.of(effect + ". " + remedy());
     }
 
+    /** It goes by the voters in the best log that may vote. During a move, those are not the wanted ones. */
     private boolean canElect() {
-        long voting = running().stream()
+        List<Integer> voters = running().stream()
                 .filter(server -> roleOf(server) == Role.FOLLOWER)
-                .count();
-        return voting > entry.wanted().size() / 2;
+                .map(server -> Objects.requireNonNull(byServer.get(server)))
+                .map(ReplicaReport::outage)
+                .reduce((best, other) ->
+                        best.furthest().last().isBefore(other.furthest().last()) ? other : best)
+                .map(best -> Objects.requireNonNull(byServer.get(best.server()))
+                        .status()
+                        .electors())
+                .orElse(List.of());
+        return voters.stream().filter(server -> roleOf(server) == Role.FOLLOWER).count() > voters.size() / 2;
     }
 
     private String remedy() {

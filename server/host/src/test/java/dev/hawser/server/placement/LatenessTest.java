@@ -27,6 +27,15 @@ class LatenessTest {
 
     private boolean look(long committed, long applied) {
         return lateness.look(new ReplicaStatus(
-                ReplicaStatus.Role.FOLLOWER, 1, 2, applied, committed, List.of(1, 2, 3), List.of(), List.of(), false));
+                ReplicaStatus.Role.FOLLOWER,
+                1,
+                2,
+                applied,
+                committed,
+                List.of(1, 2, 3),
+                List.of(),
+                List.of(1, 2, 3),
+                List.of(),
+                false));
     }
 }

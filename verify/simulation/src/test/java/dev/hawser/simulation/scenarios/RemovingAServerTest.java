@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator deletes the folder of a server that has been removed, so no group may still count on it. */
 class RemovingAServerTest {
@@ -33,6 +36,35 @@ class RemovingAServerTest {
         story.passMillis(50_000);
 
         assertThat(operator.status().servers()).anyMatch(server -> server.id() == 6);
+    }
+
+    /** Server 3 is dead, and server 2 restarts at some point in the move that replaces it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 100, 150, 200})
+    void aGroupThatStopsDuringTheMoveIsNotSaidToBeElecting(int millis) {
+        var story = new Scenario(3, 3, 1);
+        var operator = new Operator(story);
+        story.cluster.server(3).cutPower();
+        SimulatedServer newcomer = story.cluster.addServer(true, false);
+        newcomer.start();
+        story.passMillis(6_000);
+        operator.order("remove", Order.forServer(3));
+        while (operator.replica(newcomer, 0)
+                .filter(status -> status.leader() != 0)
+                .isEmpty()) {
+            story.passMillis(1);
+        }
+        story.passMillis(millis);
+        story.cluster.server(2).cutPower();
+        story.cluster.server(2).start();
+        story.passMillis(10_000);
+
+        ClusterStatus status = new Operator(story, story.cluster.newOperatorsTool()).status();
+
+        assertThat(status.problems()).noneMatch(problem -> problem.contains("is electing"));
+        if (status.groups().get(0).leader() == 0) {
+            assertThat(status.problems()).anyMatch(problem -> problem.contains("force-rejoin --group 0"));
+        }
     }
 
     private static void cutOffInGroupOne(Scenario story, int server) {
