@@ -15,13 +15,33 @@ Waiting for every *group* to pledge was not chosen, since any election would the
 A store promises nothing more than 1.5 s beyond its saved time, and after a start is silent until its clock has passed that. [real-time.pml](../../verify/model/real-time.pml) holds with any clocks and with restarts, and fails without any one of seven rules.
 It leaves out old or empty disks and new stores, and each of the three broke the order in a story. So a store that starts also asks every other server for its clock, and a server answers only once it counts that store. This rule is tested, but not modelled. Until then the store is not ready, so a rolling restart leaves every round its majority.
 
-*What is left.* A gateway that reaches no majority of the stores goes on after a second, since it may reach healthy groups. So does a starting store that cannot reach all servers, which matters only if it has lost its disk or is new. Removing two stores that were cut off meanwhile is the same case.
-If one call returns on one side of such a cut and another begins on the other, no message has passed between them. The second side then acts the same whatever time the first got, so only agreeing clocks, or stopping a side that may have healthy groups, can order their **times**.
-The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that drift apart by more than the gap between the two calls.
+A store that cannot reach all servers takes part after a second, but counts towards a majority only once it has seen the clocks of half of the stores. That covers one lost disk at a time. Several lost disks or several new stores in one cut, or removing stores that are cut off, can still make a majority that was not told.
 
-**Views** are mostly spared all the same. A gateway that reaches both sides passes messages between them, so nobody lacks a majority. At any other, a view stands still once one of its groups has answered no question for 0.7 s,
-and then moves on only above a fresh round of all its groups (`HealedCuts`). A share that was set aside comes back above a fresh round too. A process may itself reach both sides, so its shortcuts move no view that is over 0.75 s old.
-A view can still go wrong while its gateway has answers from both sides and a lane still lacks a majority: in the moment in which a cut heals, or if that gateway cannot pass messages on. Its questions then carry the clocks across ten times a second, so it takes a leap or a lag of a clock within that time.
+*Without a majority,* a lane goes on after a second with its **side**, the groups that it reaches (`Side`). Each must give its latest time for a round and pass the time that the round tells, so the order holds among all commits in those groups.
+A write is neither sent nor confirmed on a round that has left out one of its own groups. A group is left out only for the sake of one that has a majority among the stores that answer. So where every group has a replica on every store, the lane waits, and no order rests on clocks.
+
+**Views** across a cut keep three rules (`HealedCuts`), which [sides.pml](../../verify/model/sides.pml) checks with any times and any delays. It fails with each of five planted faults.
+
+1. A lane names its side to the leaders in it, and goes on only once their answers to the hubs have passed that on for a second. A view stands still while one of its groups names a side that lacks another of them. So groups that outlive most stores keep their views.
+2. An answer without such a warning is trusted for 0.8 s from its question, and a view holds only commits that were logged while all its groups were trusted. Late answers make a view later, but do not stop it.
+3. When a warning has ended, or may have come and gone unseen, the view moves on only above a fresh round of all its groups. Opens and returning shares keep the same rules.
+
+A process may itself reach both sides, so its shortcuts move no view that is over 0.75 s old. All this takes one server's second to last longer than another's 0.8 s. It takes no clocks that agree.
+
+*What cannot be cured* is the order of **times** across a cut that no message passes. Take three things as given:
+
+1. A group goes on committing if a gateway and a majority of its replicas run and are connected, whichever other servers are lost (promise 35).
+2. Nothing ties one server's clock to another's.
+3. A call's time is final when it returns.
+
+Let X and Y be disjoint sets of servers, each with a gateway and the majority of one group. Lose all messages between them, let X serve a write A, and let Y serve a write B. To each, this is just like the loss of the other, so by 1 both calls return.
+Now compare two runs. In the first, A returns before B begins. In the second, Y's servers do everything earlier and X's later, so that B returns before A begins. By 2, each server can read the same clock values and get the same messages in both runs.
+So A has the same time in both, and so has B. The first run needs A's to be the lower, and the second needs B's, and by 3 neither can be changed later. One of the runs is wrong.
+The same holds if X follows A with a call R that only reads what A wrote. R's time is at least A's, so it cannot be below B's in the first run if B's is below A's in the second. A store in Y that was told A's time and has lost its disk changes nothing, as Y then knows as little.
+Only stopping X or Y would do, which 1 forbids. The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that drift apart by more than the gap between the two calls.
+
+*What is left to try.* A `resolve` does not know the groups of the commit that it finds. So on a side it can report one that also wrote in a group that is left out, which warns nobody. A view of that group and a third can then go wrong, if
+those two cannot hear each other either, a clock leaps, and the view's gateway is over a second late and passes nothing on. The ledger would have to keep each commit's groups, so that a `resolve` can wait as a verdict does. To hold back every `resolve` on a side instead would harm the shares of healthy groups.
 
 **Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
@@ -36,21 +56,26 @@ A view can still go wrong while its gateway has answers from both sides and a la
 | The same beside a group that is 10 ms late | 865 | 816 |
 
 These are of the first version. In it, commits across groups also cost a hot key 9% of its handoffs, as they raised its group's stamps. They now raise only its proposals, and cost under 3%.
-If half of the stores are lost at once, the groups that survive wait once, for a second. After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
+If half of the stores are lost at once, the groups that survive wait once, for 1.5 s, or until the attempts that they shared with a lost group are parked, at 2 s. Each commit then takes two more batches in every such group, the slowest sets the pace, and a change of leader in any costs all of them another second.
+A view with shares on both sides of a cut stands still at a gateway that hears both but cannot relay. Five of the peers' messages have changed for that, or are new.
+After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
-**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart and a healed cut each failed without their own rule, and four are expected to fail: times across a total cut and after a lost disk in one, and the two views above.
+**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing and a gateway that cannot relay each failed without their own rule.
+Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a `resolve`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
-One limit on speed in `RecoveryUnderLoadTest` [was lowered](../changed-tests.md).
+Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
 
 **Review.** A second person read every road to a verdict in both clients, and found none that passes by the rounds, and no time of a client's that reaches a clock. Four stories in `OrderOfTimesTest` broke the fix. Each failed first, and is mended.
 
 - *With clocks that agree,* a later commit got the earlier time. A gateway without a majority went on alone while its store still answered the others, who therefore let a hot group stamp in the past. Now it warns the stores first, and their answers pass that on. An answer also counts as fresh by its question's age, which has no story of its own.
-- *A cut that works one way* showed the later commit alone, as the far side's feed counted as the end of its silence. Now only an answer does.
+- *A cut that works one way* showed the later commit alone, as the far side's feed counted as a sign that all was well. Now only an answer is trusted.
 - *A process that reaches both sides* made such a view out of a shortcut and an excerpt. Both clients now have the limit on age (`shortcuts.test.ts` for TypeScript).
 - *A store that could not save its time* answered no rounds, and yet was ready and reported nothing. With one store, that would stop all commits. It now reports a failed disk.
 
 The reviewer agrees that the **times** across a total cut can be given up. A side that hears nothing acts the same whatever the other has done, and the same holds for a lost disk or a removal there. Where every group has a replica on every store, such a side has no healthy group anyway.
-That argument does not cover **views**, which have something left to try. Leaders could pass the warning on in their answers, and a view could stand still until it has ended. That should cure the moment of healing. For a gateway that cannot relay, it would stop healthy views for as long as any lane lacks a majority.
-`HealedCuts` does not wait for a second silence that ends before the first has had its frame. One story tried that, and got no wrong view. The deletion of a share is no commit, and has no place in this order.
+That argument does not cover views. Sides came after this review, in answer to it, and nobody else has tried to break them yet. The deletion of a share is no commit, and has no place in this order.
 
-**For users.** While a gateway hears from no majority of the stores, as in a partition, its commits are ordered against others by the servers' clocks: if those drift apart or leap, a later commit can get the earlier time, and a snapshot can show it first as the cut heals, or at a gateway that hears both sides but cannot relay.
+**Seed 1035004087** failed at `6cc8859c`. Two of five stores were cut off with two groups, and their clocks ran 0.37 s ahead. A call there that only read got a time above that of a later write on the other side, which is the case of R above.
+The oracle did not excuse it, because the call had had no round at all: its lane took a time for told that it had told only to a minority. That was a fault of its own, since it also held once the lane had stopped going on alone. Only a majority now makes a time told. The oracle is unchanged.
+
+**For users.** In a partition that leaves working groups on both sides, commits on different sides are ordered by the servers' clocks: if those drift apart or leap, a later commit can get the earlier time, which views hide unless the cluster is split three ways and the earlier commit was learned of by `resolve`.

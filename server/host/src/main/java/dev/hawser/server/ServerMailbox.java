@@ -42,7 +42,7 @@ record ServerMailbox(
             timekeeper.onClockShown(from, shown);
         } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from)) {
-                paths.onLeading(leading.group(), from, leading.term(), leading.settled());
+                paths.onLeading(leading.group(), from, leading.term(), leading.settled(), leading.voters());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);
             }

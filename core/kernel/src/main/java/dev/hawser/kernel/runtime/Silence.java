@@ -73,6 +73,11 @@ public record Silence(long tickMicros, long probeMicros) {
         return 8 * tickMicros;
     }
 
+    /** Returns how long views may rely on a group's word that no lane leaves others out. A lane warns for {@link #redialMicros} first. */
+    public long trustMicros() {
+        return 8 * tickMicros;
+    }
+
     public long redialMicros() {
         return 10 * tickMicros;
     }

@@ -54,7 +54,7 @@ public final class Paths implements Mesh {
      *
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
      */
-    public record Leader(int server, int term, long settled, long heardAtMicros) {}
+    public record Leader(int server, int term, long settled, List<Integer> voters, long heardAtMicros) {}
 
     private record Heard(ToServer.Alive heartbeat, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
 
@@ -161,13 +161,13 @@ public final class Paths implements Mesh {
     }
 
     /** Takes a leader's announcement. Once a leader has fallen silent any other is believed, whatever its term. */
-    public void onLeading(int group, int server, int term, long settled) {
+    public void onLeading(int group, int server, int term, long settled, List<Integer> voters) {
         long now = monotonicMicros.getAsLong();
         Leader known = leaderOf(group);
         if (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros()) {
             return;
         }
-        group(group).leader = new Leader(server, term, settled, now);
+        group(group).leader = new Leader(server, term, settled, voters, now);
         if (known == null || known.term() != term || known.server() != server) {
             leaderListeners.forEach(listener -> listener.accept(group));
         }

@@ -69,10 +69,10 @@ public sealed interface ToHub extends Message {
     }
 
     /** Answers {@code AskLatest}. */
-    record Latest(int group, long round, long time) implements ToHub {
+    record Latest(int group, long round, long time, SideNews side) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(3).writeVarint(group).writeVarint(round).writeVarint(time);
+            side.write(out.writeByte(3).writeVarint(group).writeVarint(round).writeVarint(time));
         }
     }
 
@@ -116,10 +116,10 @@ public sealed interface ToHub extends Message {
     }
 
     /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision. */
-    record Reached(int group, long round) implements ToHub {
+    record Reached(int group, long round, SideNews side) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(5).writeVarint(group).writeVarint(round);
+            side.write(out.writeByte(5).writeVarint(group).writeVarint(round));
         }
     }
 
@@ -163,11 +163,11 @@ public sealed interface ToHub extends Message {
                         in.readLong());
             case 2 ->
                 new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in), in.readLong(), Bookmark.read(in));
-            case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
+            case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint(), SideNews.read(in));
             case 4 ->
                 new CopyChunk(
                         in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
-            case 5 -> new Reached(in.readInt(), in.readVarint());
+            case 5 -> new Reached(in.readInt(), in.readVarint(), SideNews.read(in));
             case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 7 -> new FilterSet(in.readInt(), in.readLong());
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());

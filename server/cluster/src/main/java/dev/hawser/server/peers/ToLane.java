@@ -99,11 +99,16 @@ public sealed interface ToLane extends Message {
      * A store's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered.
      *
      * @param warned whether some lane has lately sent it {@code ToServer.LackingMajority}
+     * @param counts whether it counts towards a majority. If not, it may have forgotten what it was told before its start
      */
-    record TimeKept(long round, long time, boolean warned) implements ToLane {
+    record TimeKept(long round, long time, boolean warned, boolean counts) implements ToLane {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(70).writeVarint(round).writeVarint(time).writeBoolean(warned);
+            out.writeByte(70)
+                    .writeVarint(round)
+                    .writeVarint(time)
+                    .writeBoolean(warned)
+                    .writeBoolean(counts);
         }
     }
 
@@ -136,7 +141,7 @@ public sealed interface ToLane extends Message {
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
             case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
-            case 70 -> new TimeKept(in.readVarint(), in.readVarint(), in.readBoolean());
+            case 70 -> new TimeKept(in.readVarint(), in.readVarint(), in.readBoolean(), in.readBoolean());
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -23,12 +23,21 @@ public sealed interface ToServer extends Message {
      * @param loggedBytes the size of those batches
      * @param index the last batch that it has applied, which lies in that era
      */
-    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes, long era, long index)
+    record Leading(
+            int group,
+            int term,
+            long settled,
+            long roundMicros,
+            long loggedBytes,
+            long era,
+            long index,
+            List<Integer> voters)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
             out.writeVarint(roundMicros).writeVarint(loggedBytes).writeLong(era).writeVarint(index);
+            out.writeInts(voters);
         }
     }
 
@@ -296,7 +305,8 @@ public sealed interface ToServer extends Message {
                         in.readVarint(),
                         in.readVarint(),
                         in.readLong(),
-                        in.readVarint());
+                        in.readVarint(),
+                        in.readList(ByteReader::readInt));
             case 2 ->
                 new Alive(
                         in.readLong(),

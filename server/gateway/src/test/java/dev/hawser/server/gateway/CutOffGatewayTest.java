@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
@@ -46,7 +47,7 @@ class CutOffGatewayTest {
 
         scene.runMillis(1_000);
         scene.first.vote(done, new Vote.Committed(Scene.START));
-        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound));
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound, SideNews.NONE));
         scene.runMillis(700);
 
         assertThat(process.isClosed()).isTrue();

@@ -159,9 +159,13 @@ final class Scene implements Mesh {
     }
 
     void deliver(Mailbox.Kind kind, Message message) {
+        deliverFrom(11, kind, message);
+    }
+
+    void deliverFrom(int server, Mailbox.Kind kind, Message message) {
         var parcel = new ByteWriter().writeLong(clock.now());
         message.write(parcel);
-        carry(message, () -> Objects.requireNonNull(receivers.get(kind)).receive(11, parcel.toArray()));
+        carry(message, () -> Objects.requireNonNull(receivers.get(kind)).receive(server, parcel.toArray()));
     }
 
     private void carry(Message message, Runnable arrival) {
@@ -193,7 +197,7 @@ final class Scene implements Mesh {
         if (!silentStores.contains(store)) {
             var parcel = new ByteWriter().writeLong(0);
             long time = storeTimes.merge(store, ask.time(), Math::max);
-            new ToLane.TimeKept(ask.round(), time, false).write(parcel);
+            new ToLane.TimeKept(ask.round(), time, false, true).write(parcel);
             loop.execute(() ->
                     Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }

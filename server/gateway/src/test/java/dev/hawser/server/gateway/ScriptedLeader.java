@@ -16,6 +16,7 @@ import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.Seal;
+import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -48,6 +49,11 @@ final class ScriptedLeader {
     boolean feeding = true;
 
     boolean servingCopies = true;
+
+    List<Integer> voters = List.of(11, 12, 13);
+
+    /** What its answers say of sides. */
+    SideNews side = SideNews.NONE;
 
     /** How long its log takes for a batch. */
     long batchMicros = 0;
@@ -157,6 +163,9 @@ final class ScriptedLeader {
             afterBatch(want.time(), () -> {});
         } else if (message instanceof ToGroup.AskLatest ask) {
             afterBatch(0, () -> answerLatest(ask.round()));
+        } else if (message instanceof ToGroup.OnSide warning
+                && !warning.groups().equals(side.groups())) {
+            side = new SideNews(warning.groups(), index);
         } else if (message instanceof ToGroup.AskCopy ask && servingCopies) {
             copy(ask);
         }
@@ -171,7 +180,10 @@ final class ScriptedLeader {
     }
 
     private void answerLatest(long round) {
-        toHub(sharesByProposal.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
+        toHub(
+                sharesByProposal.isEmpty()
+                        ? new ToHub.Latest(group, round, last, side)
+                        : new ToHub.Reached(group, round, side));
     }
 
     private void log(long time, byte[] entries, Seal... seals) {
@@ -244,7 +256,7 @@ final class ScriptedLeader {
 
     private void announce() {
         if (up) {
-            scene.paths.onLeading(group, 10 + term, term, 0);
+            scene.paths.onLeading(group, 10 + term, term, 0, voters);
         }
     }
 }

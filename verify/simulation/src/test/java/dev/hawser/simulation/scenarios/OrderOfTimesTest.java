@@ -3,10 +3,12 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -17,6 +19,7 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,11 +153,14 @@ class OrderOfTimesTest {
         behind.cutPower();
         long startMicros = story.cluster.timeline().nowMicros();
 
-        for (int call = 0; call < 20; call++) {
+        commit(first, "share2");
+        long firstMicros = story.cluster.timeline().nowMicros();
+        for (int call = 1; call < 20; call++) {
             commit(first, "share2");
         }
 
-        assertThat(story.cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(1_200));
+        assertThat(firstMicros - startMicros).isLessThan(Micros.ofMillis(1_600));
+        assertThat(story.cluster.timeline().nowMicros() - firstMicros).isLessThan(Micros.ofMillis(200));
     }
 
     @Test
@@ -237,7 +243,6 @@ class OrderOfTimesTest {
 
     /** The first store's gateway already hears the second side again, but its time rounds still go on without that. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
     void norIfAClockLeapsInTheMomentInWhichItHeals() {
         List<List<Long>> seen = watchAt(ahead);
         story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(200));
@@ -249,22 +254,15 @@ class OrderOfTimesTest {
         commit(second, "share1");
         story.passMillis(1_000);
 
-        assertThat(seen).doesNotContain(List.of(0L, 1L));
+        assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
     }
 
     /** Each side has gone on alone, and hears of the other's clock only by way of the console's gateway. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
     void norIfAClockLeapsWhileAGatewayHearsBothSidesButPassesNothingOn() {
-        SimulatedServer between = story.cluster.addServer(false, true);
-        between.start();
-        story.cluster.awaitReady();
+        SimulatedServer between = addGateway();
         List<List<Long>> seen = watchAt(between);
-        story.cluster.network().partition(ahead.host()::equals, Set.of(behind.host(), third.host())::contains);
-        // A parcel that is passed on begins with its sender's id, negated.
-        story.cluster
-                .meshes()
-                .tap((from, to, parcel) -> to.kind() == Mailbox.Kind.RAFT || new ByteReader(parcel).readLong() >= 0);
+        cutWithoutRelays();
         story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(200));
         story.await(first.hawser()
                 .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
@@ -274,6 +272,150 @@ class OrderOfTimesTest {
         story.passMillis(1_000);
 
         assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    /** The gateway's own messages are late, so it carries no clock across in time. */
+    @ParameterizedTest
+    @CsvSource({"200, false", "200, true", "1200, false", "1200, true"})
+    void whicheverSideThereHasTheEarlierCommit(int lateMillis, boolean isOnTheSecondSide) {
+        SimulatedServer between = addGateway();
+        List<List<Long>> seen = watchAt(between);
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(lateMillis));
+        Runnable mend = cutWithoutRelays();
+        story.await(first.hawser()
+                .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
+
+        story.cluster.jumpClock((isOnTheSecondSide ? behind : ahead).process(), Micros.ofMillis(500));
+        long earlier = isOnTheSecondSide ? commit(second, "share1") : commit(first, "share2");
+        long later = isOnTheSecondSide ? commit(first, "share2") : commit(second, "share1");
+        story.passMillis(1_000);
+        mend.run();
+        story.passMillis(6_000);
+
+        assertThat(later).as("what the view must hide").isLessThan(earlier);
+        assertThat(seen)
+                .doesNotContain(isOnTheSecondSide ? List.of(1L, 0L) : List.of(0L, 1L))
+                .endsWith(List.of(1L, 1L));
+    }
+
+    /** The store that lost its disk would make a majority with the second, and neither has heard of the first commit. */
+    @Test
+    void norIfAStoreLosesItsDiskInTheCut() {
+        SimulatedServer between = addGateway();
+        List<List<Long>> seen = watchAt(between);
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(1_600));
+        story.passMillis(4_000);
+        loseWhatIsPassedOn();
+        story.cluster.network().partition(ahead.host()::equals, behind.host()::equals);
+        Runnable mend = story.cluster.network().partition(third.host()::equals, behind.host()::equals);
+        commitAfterALeap();
+
+        story.cluster.network().partition(third.host()::equals, Set.of(ahead.host(), between.host())::contains);
+        third.swapDisk(new SimulatedDisk(new Dice(1)));
+        mend.run();
+        third.start();
+        story.passMillis(1_200);
+        commit(second, "share1");
+        story.passMillis(6_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    /** The commit is in the first and the third store's groups, and the third reports it when it has lost the first. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void norIfTheEarlierCommitIsResolvedOnAThirdSide() {
+        story.cluster.addServer(true, false).start();
+        story.cluster.addServer(true, false).start();
+        SimulatedServer between = addGateway();
+        List<List<Long>> seen = watchAt(between);
+        SimulatedClient writer = connect(third, "share0", "share2");
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(1_800));
+        story.passMillis(4_000);
+        loseWhatIsPassedOn();
+        Set<String> two = Set.of(ahead.host(), third.host());
+        Predicate<String> isOfTheRest =
+                host -> SimulatedServer.isServer(host) && !two.contains(host) && !host.equals(between.host());
+        Wiretap.lose(story.cluster, (to, message) -> {
+            if (message instanceof ToGroup.Validate && to.server() == ahead.id()) {
+                story.cluster.network().partition(two::contains, isOfTheRest);
+                story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(10));
+            }
+            return message instanceof ToLane.Voted && to.server() == third.id();
+        });
+        TransactionId id = writer.hawser().newTransactionId();
+        var unused = writer.hawser().runAsync(TransactionOptions.DEFAULT.withId(id), tx -> {
+            writer.share("share0").counter("n").add(tx, 1);
+            writer.share("share2").counter("n").add(tx, 1);
+        });
+        story.passMillis(50);
+        story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
+
+        story.await(connect(third, "share0").hawser().resolveAsync(id));
+        commit(second, "share1");
+        story.passMillis(6_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    @Test
+    void twoGroupsThatOutliveHalfOfTheStoresKeepTheirOrderAndTheirViews() {
+        story.cluster.addServer(true, false).start();
+        story.cluster.awaitReady();
+        story.cluster.await(() -> ahead.catalog().stores().size() == 4, Micros.ofSeconds(5), () -> "it has joined");
+        List<List<Long>> seen = watchAt(behind);
+        story.cluster.servers().stream()
+                .filter(server -> !server.equals(ahead) && !server.equals(behind))
+                .forEach(SimulatedServer::cutPower);
+
+        for (long round = 1; round <= 10; round++) {
+            story.cluster.jumpClock(ahead.process(), Micros.ofMillis(100));
+            long earlier = commit(first, "share2");
+            assertThat(commit(second, "share1")).isGreaterThan(earlier);
+            story.passMillis(100);
+            assertThat(seen).endsWith(List.of(round, round));
+        }
+    }
+
+    /** Its time is that of its snapshot, which the first side's lane has told before, but not to a majority. */
+    @Test
+    void aCallThatOnlyReadsCountsAsServedWithoutAMajorityToo() {
+        story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
+        commitAfterALeap();
+        story.await(first.hawser()
+                .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
+        story.await(first.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.untilDurable(),
+                        tx -> first.share("share2").counter("other").add(tx, 1)));
+        long beganNanos = story.cluster.timeline().instantNanos();
+
+        Outcome<?> outcome = story.await(
+                first.hawser().runAsync(tx -> first.share("share2").counter("n").get(tx)));
+
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        assertThat(story.cluster.roundsWithoutMajorityNanos().tailSet(beganNanos))
+                .isNotEmpty();
+    }
+
+    private SimulatedServer addGateway() {
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        return gateway;
+    }
+
+    /** Cuts the first store off from the others, whatever third server hears both. Running the result lets them meet again. */
+    private Runnable cutWithoutRelays() {
+        loseWhatIsPassedOn();
+        return story.cluster.network().partition(ahead.host()::equals, Set.of(behind.host(), third.host())::contains);
+    }
+
+    private void loseWhatIsPassedOn() {
+        // A parcel that is passed on begins with its sender's id, negated.
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.kind() == Mailbox.Kind.RAFT || new ByteReader(parcel).readLong() >= 0);
     }
 
     private List<List<Long>> watchAt(SimulatedServer gateway) {

@@ -56,9 +56,14 @@ final class FrameMaker {
         if (capture == null) {
             return null;
         }
-        capture.skipViewsBelow(healedCuts.lowestView());
+        HealedCuts.Range allowed = healedCuts.nextViews();
+        capture.keepWithin(allowed.lowest(), allowed.highest());
         boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
         if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
+            return null;
+        }
+        if (!joined && allowed.highest() <= view) {
+            // The time that is hurried for may be closed, and would have one empty frame follow another without end.
             return null;
         }
         if (capture.highest() < capture.lowest()) {

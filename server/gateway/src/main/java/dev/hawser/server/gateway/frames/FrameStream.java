@@ -93,8 +93,15 @@ public final class FrameStream {
         this.view = view;
         this.movedCopies = new MovedCopies(routes, bookmarks);
         this.healedCuts = new HealedCuts(routes, open);
-        this.joins =
-                new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
+        this.joins = new Joins(
+                routes,
+                outlet,
+                open,
+                aside,
+                healedCuts,
+                pacer.beatMicros(),
+                this::stir,
+                this::areHistoriesKnownToAgree);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());

@@ -4,6 +4,9 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Paths;
+import dev.hawser.server.peers.SideNews;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +18,7 @@ public final class GroupProgress {
     public static final long UNKNOWN = Long.MAX_VALUE;
 
     private static final int ANSWERS_KEPT = 64;
+    private static final int MAX_QUESTIONS = 256;
 
     private static final int BUSY_FEEDS = 16;
     private static final long BUSY_GAP_MICROS = 8_000;
@@ -22,16 +26,19 @@ public final class GroupProgress {
     private final int group;
     private final Paths.Group health;
     private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
+    /** Those that have had no answer, the oldest first. */
+    private final Deque<Question> questions = new ArrayDeque<>();
+
     private final AtomicLong wanted = new AtomicLong();
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile Bookmark fed;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
-    private volatile long roundAtReturn;
-    private volatile boolean silent;
-    private long silentSinceMicros = Long.MAX_VALUE;
-    private long highestAskedRound;
+    private volatile long sideAskedAtMicros = Long.MIN_VALUE;
+    private volatile SideNews side = SideNews.NONE;
+    private volatile long roundAtNewSide;
+    private volatile long highestAskedRound;
     private long highestHeardRound;
     private long fedAtMicros;
     private int fullFeedsInARow;
@@ -39,7 +46,9 @@ public final class GroupProgress {
     /** The newest first. A view trails the newest answer, so the older ones are what it can have passed. */
     private volatile RoundAnswer[] answers = new RoundAnswer[0];
 
-    private record RoundAnswer(long round, long time) {}
+    private record RoundAnswer(long round, long time, long heardAtMicros) {}
+
+    private record Question(long round, long askedAtMicros) {}
 
     GroupProgress(int group, Paths.Group health) {
         this.health = health;
@@ -111,33 +120,78 @@ public final class GroupProgress {
 
     void askedIn(long round, long nowMicros) {
         highestAskedRound = round;
-        silentSinceMicros = Math.min(silentSinceMicros, nowMicros);
+        if (questions.size() == MAX_QUESTIONS) {
+            questions.removeLast();
+        }
+        questions.add(new Question(round, nowMicros));
     }
 
-    /** Must precede the taking of any message. The group is silent if it was asked before the given moment, and has not answered since. */
-    void checkSilence(long longAgoMicros) {
-        if (silentSinceMicros < longAgoMicros) {
-            silent = true;
+    /**
+     * Takes what an answer says of sides, unless later answers have overtaken it. It must precede the taking of the answer.
+     *
+     * @param trustedFromMicros when the oldest question was asked whose answer is still trusted
+     */
+    void takeSide(long answeredRound, SideNews news, long round, long trustedFromMicros) {
+        if (answeredRound < highestHeardRound) {
+            return;
+        }
+        if (!news.equals(side) && mayBeOnASide(trustedFromMicros)) {
+            roundAtNewSide = round;
+        }
+        side = news;
+        while (!questions.isEmpty() && questions.element().round <= answeredRound) {
+            sideAskedAtMicros = questions.remove().askedAtMicros;
         }
     }
 
-    /** Only an answer ends a silence. A feed does not show that the group hears this side. */
-    void endSilence(long round) {
-        if (silent) {
-            roundAtReturn = round;
-            silent = false;
+    /** Takes over what views must heed of the group from which a share has come, as they will no longer look at that. */
+    void inheritSides(GroupProgress source, long round, long trustedFromMicros) {
+        roundAtNewSide =
+                Math.max(roundAtNewSide, source.mayBeOnASide(trustedFromMicros) ? round : source.roundAtNewSide);
+    }
+
+    private boolean mayBeOnASide(long trustedFromMicros) {
+        return !side.groups().isEmpty() || sideAskedAtMicros < trustedFromMicros;
+    }
+
+    /** Returns a moment after which the group has said what {@link #side} returns. It must be read before that. */
+    public long sideAskedAtMicros() {
+        return sideAskedAtMicros;
+    }
+
+    /** It must be read before {@link #roundAtNewSide}. */
+    public SideNews side() {
+        return side;
+    }
+
+    /** Returns the last round that had begun when a side that the group may have been on last ended or changed, or 0. */
+    public long roundAtNewSide() {
+        return roundAtNewSide;
+    }
+
+    /** Returns the last answer that had arrived by the moment, or 0. Every commit up to that time in this group had been logged by then. */
+    public long latestHeardBy(long micros) {
+        for (RoundAnswer answer : answers) {
+            if (answer.heardAtMicros <= micros) {
+                return answer.time;
+            }
         }
-        silentSinceMicros = Long.MAX_VALUE;
+        return 0;
     }
 
-    /** Tells whether the group has long answered no question. It must be read before {@link #roundAtReturn}. */
-    public boolean isSilent() {
-        return silent;
+    /** Tells whether the group has answered a round after the given one, with this time or a later one. */
+    public boolean hasAnsweredAfter(long round, long time) {
+        RoundAnswer[] known = answers;
+        return known.length > 0 && known[0].round > round && known[0].time >= time;
     }
 
-    /** Returns the last round that had begun when the group's last silence ended, or 0. */
-    public long roundAtReturn() {
-        return roundAtReturn;
+    public boolean wasAskedAfter(long round) {
+        return highestAskedRound > round;
+    }
+
+    /** Tells whether the group's latest time is still awaited for its last question. */
+    public boolean owesAnAnswer() {
+        return !hasAnsweredAfter(highestAskedRound - 1, 0);
     }
 
     /** Tells whether the group has answered its last question, so that any silence since is only because nobody has asked. */
@@ -192,11 +246,11 @@ public final class GroupProgress {
         }
     }
 
-    void answered(long round, long time) {
+    void answered(long round, long time, long nowMicros) {
         RoundAnswer[] before = answers;
         if (before.length == 0 || round > before[0].round) {
             var after = new RoundAnswer[Math.min(before.length + 1, ANSWERS_KEPT)];
-            after[0] = new RoundAnswer(round, time);
+            after[0] = new RoundAnswer(round, time, nowMicros);
             System.arraycopy(before, 0, after, 1, after.length - 1);
             answers = after;
         }

@@ -91,11 +91,12 @@ public final class Capture {
      *
      * @param viewsOfCopies by id, the views at which the process has left its old copies of some of them
      * @param earliest the lowest view at which they may join
+     * @param latest the highest such view, which they must all have closed
      * @return 0 if they were added; or else the time that all groups must close first, which may be {@link
      *     GroupProgress#UNKNOWN}
      */
-    public long tryJoin(OpenShare[] joining, Map<Integer, Long> viewsOfCopies, long earliest) {
-        long newHighest = Math.min(highest, closedTimeOf(joining));
+    public long tryJoin(OpenShare[] joining, Map<Integer, Long> viewsOfCopies, long earliest, long latest) {
+        long newHighest = Math.min(highest, latest);
         long newLowest = Math.max(lowest, earliest);
         Map<Integer, Source> added = new LinkedHashMap<>();
         for (OpenShare share : joining) {
@@ -119,9 +120,10 @@ public final class Capture {
         return 0;
     }
 
-    /** Keeps the frame from stopping below the time, which may be {@link GroupProgress#UNKNOWN}. */
-    public void skipViewsBelow(long time) {
-        lowest = Math.max(lowest, time);
+    /** Narrows the range of views. The earliest may be {@link GroupProgress#UNKNOWN}. */
+    public void keepWithin(long earliest, long latest) {
+        lowest = Math.max(lowest, earliest);
+        highest = Math.min(highest, latest);
     }
 
     public long lowest() {

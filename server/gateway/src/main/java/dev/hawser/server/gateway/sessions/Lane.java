@@ -96,8 +96,7 @@ public final class Lane {
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
         var lateness = new Lateness(loop, tickMicros);
-        var rounds = new TimeRounds(
-                number, loop, courier, shared.clock, shared.catalog, paths.silence(), lateness, shared.meters);
+        var rounds = new TimeRounds(routes, courier, shared.catalog, lateness, shared.meters);
         var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,

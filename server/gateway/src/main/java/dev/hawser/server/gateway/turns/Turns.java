@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The turns of one lane. Turns are only advice, so one that cannot be queued for is granted at once and holds nothing:
@@ -149,10 +150,10 @@ public final class Turns {
         return true;
     }
 
-    /** Returns what {@link TimeRounds#learn} has found while the session's turn for the id waited, or 0. */
-    public long timeLearnedFor(Caller caller, TxId id) {
+    /** Returns what {@link TimeRounds#learn} has found while the session's turn for the id waited, or null. */
+    public TimeRounds.@Nullable Learned learnedFor(Caller caller, TxId id) {
         Turn turn = turns.isEmpty() ? null : turns.get(id);
-        return turn != null && turn.taker.caller.equals(caller) ? turn.learnedTime() : 0;
+        return turn != null && turn.taker.caller.equals(caller) ? turn.learned() : null;
     }
 
     /** Ends the id's turn, if the session has one. */

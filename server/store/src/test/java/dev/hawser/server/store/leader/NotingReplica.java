@@ -40,7 +40,8 @@ final class NotingReplica implements Replica {
 
     @Override
     public ReplicaStatus status() {
-        throw new UnsupportedOperationException();
+        return new ReplicaStatus(
+                ReplicaStatus.Role.LEADER, 1, 1, 0, 0, List.of(1), List.of(), List.of(), List.of(), false);
     }
 
     @Override
