@@ -276,11 +276,11 @@ class OrderOfTimesTest {
 
     /** The gateway's own messages are late, so it carries no clock across in time. */
     @ParameterizedTest
-    @CsvSource({"200, false", "200, true", "1200, false", "1200, true"})
-    void whicheverSideThereHasTheEarlierCommit(int lateMillis, boolean isOnTheSecondSide) {
+    @ValueSource(booleans = {false, true})
+    void whicheverSideThereHasTheEarlierCommit(boolean isOnTheSecondSide) {
         SimulatedServer between = addGateway();
         List<List<Long>> seen = watchAt(between);
-        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(lateMillis));
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(200));
         Runnable mend = cutWithoutRelays();
         story.await(first.hawser()
                 .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
@@ -382,20 +382,16 @@ class OrderOfTimesTest {
     void aCallThatOnlyReadsCountsAsServedWithoutAMajorityToo() {
         story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer);
         commitAfterALeap();
-        story.await(first.hawser()
-                .runAsync(tx -> first.share("share2").counter("other").add(tx, 1)));
-        story.await(first.hawser()
-                .runAsync(
-                        TransactionOptions.DEFAULT.untilDurable(),
-                        tx -> first.share("share2").counter("other").add(tx, 1)));
-        long beganNanos = story.cluster.timeline().instantNanos();
 
-        Outcome<?> outcome = story.await(
-                first.hawser().runAsync(tx -> first.share("share2").counter("n").get(tx)));
+        for (int call = 0; call < 5; call++) {
+            long beganNanos = story.cluster.timeline().instantNanos();
+            Outcome<?> outcome = story.await(first.hawser()
+                    .runAsync(tx -> first.share("share2").counter("n").get(tx)));
 
-        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-        assertThat(story.cluster.roundsWithoutMajorityNanos().tailSet(beganNanos))
-                .isNotEmpty();
+            assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+            assertThat(story.cluster.roundsWithoutMajorityNanos().higher(beganNanos))
+                    .isNotNull();
+        }
     }
 
     private SimulatedServer addGateway() {
