@@ -13,13 +13,16 @@ So in `HotKeyBacklogTest` a third of the processes shed nothing, and left a back
 
 With that test's calls drawn in eight ways, the last refused call now begins 0.1 to 0.4 s after the slow seconds, against 0.9 to 2.2 s. The p99 of the normal seconds is 140 to 344 ms, against 313 to 1,853. Later seconds have 133 to 209.
 
-*Callers that try again* are left. A thousand that each try again after a refusal offer more than the cluster serves, and act just as an overload does until all of them are let in. So only a pause in refusing can tell, and each pause gives a true overload 1.5 s of queue.
+*Callers that try again* are partly left. A thousand that each try again after a refusal offer more than the cluster serves, and act just as an overload does until all of them are let in. So only a pause in refusing can tell, and each pause gives a true overload 1.5 s of queue.
 The gaps between pauses used to double, and now stay at 26 s. A pause every 6.5 s was tried. It made the expected failure pass, but the p99 in a true overload on hot keys rose past the 5 s that `HotKeyBacklogTest` allows.
+So only the process's own queue now pauses that often, from the 13th second of an overload on. It can afterwards refuse what a pause has let in, where a call that has reached a key's queue at the leader must be served.
+For the lines of hot keys, pausing sooner when refusals outnumber commits eightfold was tried too. It changed nothing: a line refuses a call only after it has lost and waited, so such callers were refused about as often as calls committed.
 
-**Cost.** About 700 calls of the slow seconds are refused in that test, where 500 were.
+**Cost.** In a lasting overload of a process's queue, calls wait up to 1.5 s longer once in 6.5 s, and not once in 26 s. About 700 calls of the slow seconds are refused in that test, where 500 were.
 
-**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` is expected to fail.
+**Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` failed before, and `overload.test.ts` has it too.
+The test of that name in `HotKeyBacklogTest` is expected to fail.
 
 **Review.** A second person read the Java side of the fix and the expected failure, and found no fault. The stricter check of torture has its [verdict](../changed-tests.md).
 
-**For users.** Callers that at once repeat each call that is refused as overloaded can keep the refusals going for up to 26 s. The cluster works at full speed meanwhile.
+**For users.** After an overload of hot keys, or of a gateway by clients that do not hold back, callers that repeat each refused call can keep the refusals going for up to 26 s. The cluster works at full speed meanwhile.

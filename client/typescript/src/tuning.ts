@@ -7,7 +7,7 @@ export const TUNING = {
   queueingMs: 120,
   /** How long a view may go without news before it counts as stale. A healthy one has news four times a second. */
   staleViewMs: 1000,
-  /** How long a request for a turn must wait to show that the leader's queue is slow. Chance seldom makes one wait so long. */
+  /** How long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
   slowQueueMs: 500,
   /** How long the cluster may be slow before that is believed to be its capacity. */
   slowSpellMs: 6500,

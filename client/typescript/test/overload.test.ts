@@ -77,6 +77,37 @@ test('callers that try again at once are not taken for an overload that never en
   expect(cluster.count('refused')).toBe(refusedBefore);
 });
 
+test('new calls wait in the process while the gateway is behind with its probes', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.pulseFor(gateway.lastProbe);
+  await vi.advanceTimersByTimeAsync(900);
+  await gateway.endFrame(200);
+
+  for (let i = 0; i < 10; i++) void hawser.tryTransact((tx) => yard.put(tx, `${i}`, 'lifted'));
+  await vi.advanceTimersByTimeAsync(0);
+  expect(gateway.sent('submit')).toHaveLength(4);
+
+  await gateway.pulseFor(gateway.lastProbe);
+  await vi.advanceTimersByTimeAsync(250);
+  expect(gateway.sent('submit')).toHaveLength(10);
+});
+
+test('callers that try again are refused nothing soon after the overload', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 2);
+  await cluster.offer(10, 10);
+  const keepInProgress = async (seconds: number) => {
+    for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS)
+      await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
+  };
+  await keepInProgress(7);
+  const refusedBefore = cluster.count('refused');
+
+  await keepInProgress(1);
+
+  expect(cluster.count('refused')).toBe(refusedBefore);
+});
+
 test('a single burst waits, and none of it is refused', async () => {
   const cluster = await slowCluster();
   await cluster.offer(2, 2);

@@ -364,6 +364,7 @@ export class Connection {
       }
       this.#cluster = message.cluster;
       this.#addresses.onWelcomed();
+      this.probes.onWelcome();
       this.#failures.clear();
       this.#ofOtherClusters.clear();
       session.isWelcomed = true;

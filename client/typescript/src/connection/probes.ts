@@ -10,6 +10,9 @@ export class Probes {
   readonly #sentAt = new Map<number, Moment>();
   #latest = 0;
   #lastRoundTripsMs: number[] = [];
+  #latestAnswered = 0;
+  /** The quickest round trip of this session. */
+  #quickestMs = Infinity;
 
   /** The least of the last few round trips, which a stall does not change. */
   get leastRoundTripMs(): number {
@@ -18,6 +21,16 @@ export class Probes {
 
   get msSinceLatest(): number {
     return this.sentAt(this.#latest)?.elapsedMs() ?? Infinity;
+  }
+
+  /** How much longer than the session's quickest the oldest unanswered probe has taken so far, or 0 before any answer. */
+  get overdueMs(): number {
+    const oldest = this.sentAt(Math.max(this.#latestAnswered, this.#latest - REMEMBERED) + 1);
+    return oldest ? Math.max(0, oldest.elapsedMs() - this.#quickestMs) : 0;
+  }
+
+  onWelcome(): void {
+    this.#quickestMs = Infinity;
   }
 
   /** Numbers a probe that is about to be sent. Numbers keep rising from one session to the next. */
@@ -34,6 +47,8 @@ export class Probes {
   onAnswered(probe: number): void {
     const sampleMs = this.sentAt(probe)?.elapsedMs();
     if (sampleMs === undefined) return;
+    this.#latestAnswered = Math.max(this.#latestAnswered, probe);
+    this.#quickestMs = Math.min(this.#quickestMs, sampleMs);
     this.#lastRoundTripsMs = [...this.#lastRoundTripsMs.slice(-2), sampleMs];
     this.roundTripMs = this.roundTripMs === 0 ? sampleMs : (3 * this.roundTripMs + sampleMs) / 4;
   }

@@ -21,14 +21,17 @@ export interface Pass {
 export class Admission {
   /** That of all the process's calls, wherever they wait. The lines refuse by it. */
   readonly overall = new WaitForecast(0);
-  readonly #forecast = new WaitForecast(0);
+  readonly #forecast = new WaitForecast(0, true);
   readonly #limiter = new Limiter(this.#forecast);
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what tells it that it has been let in. */
   readonly #queue = new Map<Pass, () => void>();
   #isLettingIn = false;
 
-  constructor(readonly viewStandsStill: () => boolean) {}
+  constructor(
+    readonly viewStandsStill: () => boolean,
+    private readonly gatewayIsBehind: () => boolean,
+  ) {}
 
   get retryAfterMs(): number {
     return this.#forecast.retryAfterMs(this.#queue.size);
@@ -36,7 +39,7 @@ export class Admission {
 
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
   get defersBodies(): boolean {
-    return !this.#limiter.hasRoom(this.#load) || (this.#queue.size > 0 && !this.viewStandsStill());
+    return !this.#hasRoom || (this.#queue.size > 0 && !this.viewStandsStill());
   }
 
   /** Brings the forecast up to date, and lets in those for whom there is room. */
@@ -96,6 +99,13 @@ export class Admission {
     this.#limiter.onBack(sentMs, performance.now(), this.#load);
   }
 
+  /** The limit hears of a sudden overload only when attempts come back, by when a crowd can have sent seconds' worth. */
+  get #hasRoom(): boolean {
+    return (
+      this.#limiter.hasRoom(this.#load) && !(this.#load.inFlight >= TUNING.leastInFlight && this.gatewayIsBehind())
+    );
+  }
+
   #count(standing: Standing, by: number): void {
     if (standing === 'inFlight' || standing === 'awaitingTurns') this.#load[standing] += by;
   }
@@ -104,7 +114,7 @@ export class Admission {
     if (this.#isLettingIn) return;
     this.#isLettingIn = true;
     for (const [pass, onLetIn] of this.#queue) {
-      if (!this.#limiter.hasRoom(this.#load) || this.holdsBackForView(0)) break;
+      if (!this.#hasRoom || this.holdsBackForView(0)) break;
       pass.become('inFlight');
       onLetIn();
     }

@@ -51,7 +51,10 @@ export interface LongRunning {
 
 /** The transactions in progress. */
 export class Calls {
-  readonly admission = new Admission(() => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs));
+  readonly admission = new Admission(
+    () => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs),
+    () => this.connection.probes.overdueMs > TUNING.slowQueueMs,
+  );
   readonly #outages = new RecentOutages();
   readonly lines = new Lines(this.admission.overall, this.#outages);
   readonly places = new KeptPlaces();

@@ -23,7 +23,11 @@ export class WaitForecast {
   /** This takes in the present period, as far as it had got at the last advance. */
   #sinceGrowing = { ms: 0, served: 0, growth: 0, inHand: 0 };
 
-  constructor(inHand: number) {
+  /** Pauses are cheap for a queue that can still refuse the calls that one has let in. */
+  constructor(
+    inHand: number,
+    private readonly arePausesCheap = false,
+  ) {
     this.#period = { startMs: performance.now(), inHand, served: 0, refused: 0 };
   }
 
@@ -94,10 +98,11 @@ export class WaitForecast {
     return this.#growing.periods >= PERIODS_OF_A_TREND && !this.#pausesRefusals;
   }
 
-  /** It does so each time that the overload has lasted for four times the memory. A queue that serves nothing would learn nothing by it. */
+  /** It does so four times as often if that is cheap. A queue that serves nothing would learn nothing by it. */
   get #pausesRefusals(): boolean {
     const { periods } = this.#growing;
-    return periods > PERIODS && periods % (4 * PERIODS) < PERIODS_OF_A_TREND && this.#mostServed > 0;
+    const periodsBetween = this.arePausesCheap ? PERIODS : 4 * PERIODS;
+    return periods >= 2 * PERIODS && periods % periodsBetween < PERIODS_OF_A_TREND && this.#mostServed > 0;
   }
 
   #excessOver(perMs: number): number {

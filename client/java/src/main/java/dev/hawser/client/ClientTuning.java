@@ -88,7 +88,7 @@ public record ClientTuning(
         return 5 * sweepMicros;
     }
 
-    /** Returns how long a request for a turn must wait to show that the leader's queue is slow. Chance seldom makes one wait so long. */
+    /** Returns how long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
     public long slowQueueMicros() {
         return staleViewMicros / 2;
     }

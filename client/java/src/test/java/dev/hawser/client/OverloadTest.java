@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
 class OverloadTest extends ClientStory {
@@ -114,7 +113,6 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
     void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
         run(2, () -> start(5));
         run(10, () -> start(20));

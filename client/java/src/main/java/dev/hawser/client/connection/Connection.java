@@ -368,6 +368,7 @@ public final class Connection {
         cluster = welcome.cluster();
         addresses().onWelcomed();
         failures.onWelcomed();
+        probes.onWelcome();
         onGateways(from, welcome.gateways());
         probe();
         health.review();

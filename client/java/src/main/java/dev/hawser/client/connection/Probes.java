@@ -14,6 +14,9 @@ public final class Probes {
     private long answered;
     private long latestAnswered;
 
+    /** The quickest round trip of this session. */
+    private long quickestMicros = Long.MAX_VALUE;
+
     /** Numbers a probe that is about to be sent. Numbers keep rising from one link to the next. */
     long next(Moment now) {
         sentAt[(int) (++latest % REMEMBERED)] = now;
@@ -29,10 +32,23 @@ public final class Probes {
         return latestAnswered > number;
     }
 
+    void onWelcome() {
+        quickestMicros = Long.MAX_VALUE;
+    }
+
+    /** Returns how much longer than the session's quickest the oldest unanswered probe has taken so far, or 0 before any answer. */
+    public long overdueMicros(long nowMicros) {
+        long oldest = Math.max(latestAnswered, latest - REMEMBERED) + 1;
+        return oldest > latest || quickestMicros == Long.MAX_VALUE
+                ? 0
+                : Math.max(0, nowMicros - sentAt[(int) (oldest % REMEMBERED)].monotonicMicros() - quickestMicros);
+    }
+
     void onAnswered(long number, long nowMicros) {
         latestAnswered = Math.max(latestAnswered, number);
         Moment sent = sentAt(number);
         if (sent != null) {
+            quickestMicros = Math.min(quickestMicros, nowMicros - sent.monotonicMicros());
             roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent.monotonicMicros();
         }
     }

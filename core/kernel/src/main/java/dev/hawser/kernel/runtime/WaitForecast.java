@@ -13,8 +13,8 @@ package dev.hawser.kernel.runtime;
  * <p>Nothing is refused while the work in hand does not grow. So a burst, or a caller that keeps a fixed number of calls in
  * progress, only waits, and refusals stop when the overload does. Refused calls count as growth, or refusing would hide its own cause.
  *
- * <p>Callers that try again after a refusal then look like an overload that never ends. So each time that it has lasted
- * for four times the memory, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
+ * <p>Callers that try again after a refusal then look like an overload that never ends. So now and then in a long
+ * overload, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -23,9 +23,10 @@ public final class WaitForecast {
     /** A burst can span two periods. */
     private static final int PERIODS_OF_A_TREND = 3;
 
-    /** Each pause gives a true overload a queue, so they cannot come much sooner. */
-    private static final int PERIODS_BETWEEN_PAUSES = 4 * PERIODS;
+    /** Each pause gives a true overload a queue. Where that has to be served, pauses cannot come much sooner. */
+    private static final int PERIODS_BETWEEN_DEAR_PAUSES = 4 * PERIODS;
 
+    private final int periodsBetweenPauses;
     private final long periodMicros;
     private final double[] servedInPeriods = new double[PERIODS];
     private int oldestPeriod;
@@ -48,6 +49,16 @@ public final class WaitForecast {
 
     /** Starts on a queue that has so much work in hand. */
     public WaitForecast(long memoryMicros, long nowMicros, int inHand) {
+        this(memoryMicros, nowMicros, inHand, PERIODS_BETWEEN_DEAR_PAUSES);
+    }
+
+    /** Starts on an empty queue that can still refuse the calls that a pause has let in, and so can afford to pause often. */
+    public static WaitForecast pausingOften(long memoryMicros, long nowMicros) {
+        return new WaitForecast(memoryMicros, nowMicros, 0, PERIODS);
+    }
+
+    private WaitForecast(long memoryMicros, long nowMicros, int inHand, int periodsBetweenPauses) {
+        this.periodsBetweenPauses = periodsBetweenPauses;
         periodMicros = Math.max(1, memoryMicros / PERIODS);
         periodStartMicros = nowMicros;
         inHandAtStart = inHand;
@@ -157,8 +168,8 @@ public final class WaitForecast {
 
     /** A queue that serves nothing has nothing to learn from a pause. */
     private boolean pausesRefusals() {
-        return growingPeriods > PERIODS
-                && growingPeriods % PERIODS_BETWEEN_PAUSES < PERIODS_OF_A_TREND
+        return growingPeriods >= 2 * PERIODS
+                && growingPeriods % periodsBetweenPauses < PERIODS_OF_A_TREND
                 && mostServed > 0;
     }
 

@@ -70,6 +70,24 @@ class BusyGatewayTest {
     }
 
     @Test
+    void theOnsetOfACrushingOverloadMakesNoViewSoOldThatCallsAreRefusedForIt() {
+        List<SimulatedClient> clients =
+                Stream.generate(story::connect).limit(30).toList();
+        story.gateway().process().starve(6_000);
+        clients.forEach(client -> keepWriting(client, 20));
+
+        for (int second = 0; second < 12; second++) {
+            story.passMillis(1_000);
+            assertThat(oldestSeconds(clients)).isLessThan(5);
+        }
+
+        assertThat(outcomes)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
+    }
+
+    @Test
     void aCrushingOverloadLeavesNoViewBehindOnceItHasEnded() {
         List<SimulatedClient> clients =
                 Stream.generate(story::connect).limit(30).toList();

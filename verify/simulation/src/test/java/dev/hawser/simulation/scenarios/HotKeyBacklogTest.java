@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Sixty processes each start five calls a second on a few hot keys, which can take about a third more. Each second of backlog
@@ -145,6 +146,26 @@ class HotKeyBacklogTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
+    void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
+        story.cluster.network().setWeather(USUAL);
+        offer(5);
+        offer(10, 30);
+        List<Outcome<?>> outcomes = new ArrayList<>();
+        for (Writer writer : crowd.all) {
+            for (int caller = 0; caller < 20; caller++) {
+                keepCalling(writer, "key" + dice.between(1, KEYS), outcomes);
+            }
+        }
+        story.passMillis(8_000);
+
+        outcomes.clear();
+        story.passMillis(1_000);
+
+        assertThat(outcomes).noneMatch(Outcome.Refused.class::isInstance);
+    }
+
+    @Test
     void aBurstOnlyWaits() {
         story.cluster.network().setWeather(USUAL);
         offer(15);
@@ -202,6 +223,14 @@ class HotKeyBacklogTest {
             story.passMillis(1);
         }
         return calls;
+    }
+
+    private void keepCalling(Writer writer, String key, List<Outcome<?>> outcomes) {
+        writer.client.when(
+                writer.client.hawser().runAsync(tx -> writer.rewrite(tx, "share0", key)), (outcome, failure) -> {
+                    outcomes.add(outcome);
+                    writer.client.loop().schedule(1_000, () -> keepCalling(writer, key, outcomes));
+                });
     }
 
     private Call start(Writer writer, String key) {
