@@ -10,7 +10,8 @@ import java.util.function.Consumer;
  * @param beatMicros how often a process that only watches is sent a frame
  * @param tailMicros how long a share's commits are kept one by one, before they are folded into its base
  * @param tailBytes how many bytes of them are kept for each share, apart from the very latest
- * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent
+ * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent. All shares
+ *     together keep at most twice that
  * @param oldCopiesBytes how many bytes of what has been overwritten the frames on slow links may keep alive between them
  * @param deleteRetentionMicros how long deletes are remembered, and so how far behind a process may be and still get
  *     the net change and not a fresh copy

@@ -55,6 +55,22 @@ class FallingBehindTest {
     }
 
     @Test
+    void tailsOfTheUsualSizeAreBoundedInAllToo() {
+        var tight = new Scene(GatewaySettings.DEFAULT.withTail(Micros.ofSeconds(10), 2_000_000).withTailBudget(1_000_000));
+        ScriptedProcess watcher = tight.process(tight.yard, tight.berth);
+
+        for (int i = 0; i < 19; i++) {
+            tight.first.commit(tight.yard, filler("large", 100_000), add("n", 1));
+            tight.second.commit(tight.berth, filler("large", 100_000), add("n", 1));
+            tight.runMillis(100);
+        }
+        tight.runMillis(1_500);
+
+        assertThat(tight.report().tailBytes()).isBetween(1_000_000L, 2_000_000L);
+        assertThat(watcher.counters(tight.berth)).containsEntry("n", 19L);
+    }
+
+    @Test
     void copiesAndNetChangesWithTheTailFoldedInHaveTheEffectOfTheEntries() {
         var random = new SplittableRandom(1);
         ScriptedProcess watcher = scene.process(yard);

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
+import java.util.Arrays;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.gateway.GatewaySettings;
 
@@ -13,6 +14,9 @@ final class TailPolicy {
      * still for up to two seconds before they park an attempt.
      */
     private static final int YOUNG_TICKS = 30;
+
+    /** The tails of the usual size may take as much again as those that are over it. */
+    private static final int BUDGETS_IN_ALL = 2;
 
     private final int tailBytes;
     private final int tailTicks;
@@ -30,10 +34,26 @@ final class TailPolicy {
         closedAtTick = new long[tailTicks + 1];
     }
 
-    /** Returns the size at which a tail is cut however young it is, while so many tails are over their usual size. */
-    static int limitBytes(GatewaySettings settings, long swollenTails) {
-        long fairBytes = settings.tailBudgetBytes() / Math.max(1, swollenTails);
-        return (int) Math.min(HARD_LIMIT_BYTES, Math.max(settings.tailBytes(), fairBytes));
+    /** Returns the size at which a tail is cut however young it is, given the sizes of all the gateway's tails. */
+    static int limitBytes(GatewaySettings settings, long[] sizes) {
+        long swollenTails = Arrays.stream(sizes).filter(size -> size > settings.tailBytes()).count();
+        long fairBytes = Math.max(settings.tailBytes(), settings.tailBudgetBytes() / Math.max(1, swollenTails));
+        long allBytes = Math.max(settings.tailBytes(), BUDGETS_IN_ALL * settings.tailBudgetBytes());
+        return (int) Math.min(HARD_LIMIT_BYTES, Math.min(fairBytes, levelWithin(sizes, allBytes)));
+    }
+
+    /** Returns the greatest size to which the larger tails can be cut so that all of them fit. */
+    private static long levelWithin(long[] sizes, long allBytes) {
+        if (Arrays.stream(sizes).sum() <= allBytes) {
+            return allBytes;
+        }
+        long[] rising = Arrays.stream(sizes).sorted().toArray();
+        long leftBytes = allBytes;
+        int whole = 0;
+        while (rising[whole] <= leftBytes / (rising.length - whole)) {
+            leftBytes -= rising[whole++];
+        }
+        return leftBytes / (rising.length - whole);
     }
 
     /**
