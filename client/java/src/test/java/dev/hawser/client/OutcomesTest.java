@@ -441,6 +441,31 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void aBodyThatOpensAndClosesAShareCommitsThoughItsOtherUserLeavesMeanwhile() {
+        Share theirs = openGate(101);
+        var call = client.runAsync(tx -> {
+            try (Share gate = openGate(101 + tx.attempt())) {
+                write(tx, gate.name(), "a", "x");
+            }
+            theirs.close();
+        });
+
+        commit(submitted(), 200);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+        assertThat(client.snapshot().holds("gate")).isFalse();
+    }
+
+    private Share openGate(long time) {
+        var opening = client.openAsync(List.of("gate"));
+        for (ToGateway.Open open : gateway.takeAll(ToGateway.Open.class)) {
+            gateway.send(new ToProcess.Opened(open.request(), List.of(3)), end(time));
+        }
+        confirmView();
+        return done(opening).get(0);
+    }
+
+    @Test
     void aCallWhoseVerdictWasLostAndWhoseShareIsDeletedLearnsThatItWroteNothing() {
         var call = rewriteSlot("!");
         Attempt attempt = submitted();

@@ -48,7 +48,7 @@ final class ServerCatalog implements Catalog {
         this.control = control;
         this.clock = clock;
         this.admin = admin;
-        finder = new ShareFinder(control.copy(), control.client());
+        finder = new ShareFinder(control.copy(), control.client(), control.paths());
         servers = List.of(control.self());
     }
 

@@ -53,21 +53,22 @@ final class KotlinShapes {
                 arguments -> Arrays.asList(arguments).contains(Shape.DEFAULT)
                         ? buildWithDefaults(constructor, arguments)
                         : direct.build(arguments),
-                false);
+                false, null);
     }
 
     private static @Nullable Shape ofObject(Class<?> type) throws ReflectiveOperationException {
         if (Stream.of(type.getFields()).noneMatch(field -> field.getName().equals("INSTANCE"))) {
             return null;
         }
-        if (type.getSimpleName().equals(SealedCodec.STAND_IN)
-                && JvmClassMappingKt.getKotlinClass(type).isData()) {
-            // All instances of a data object are equal, so each unknown value can be read as one of its own.
-            MethodHandle constructor = Shape.lookupFor(type).findConstructor(type, MethodType.methodType(void.class));
-            return new Shape(type, List.of(), Shape.calling(constructor), false);
+        MethodHandles.Lookup lookup = Shape.lookupFor(type);
+        // All instances of a data object are equal, so each value with unknown parts can be read as one of its own.
+        Shape.Builder twin = JvmClassMappingKt.getKotlinClass(type).isData()
+                ? Shape.calling(lookup.findConstructor(type, MethodType.methodType(void.class)))
+                : null;
+        if (twin != null && type.getSimpleName().equals(SealedCodec.STAND_IN)) {
+            return new Shape(type, List.of(), twin, false, null);
         }
-        MethodHandle instance = Shape.lookupFor(type).findStaticGetter(type, "INSTANCE", type);
-        return new Shape(type, List.of(), Shape.calling(instance), true);
+        return new Shape(type, List.of(), Shape.calling(lookup.findStaticGetter(type, "INSTANCE", type)), true, twin);
     }
 
     private static Shape.Property propertyFor(KParameter parameter, Class<?> type, MethodHandles.Lookup lookup)

@@ -1,5 +1,8 @@
 package dev.hawser.server.directory;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.stream.IntStream;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -154,8 +157,13 @@ public sealed interface Command extends Message {
      * Creates those of the shares that are missing.
      *
      * @param restoredGenerations for each name, its generation in the backup that is being restored; or else empty
+     * @param lostGroups those that seem to have no leader, and so get no share
      */
-    record CreateShares(List<String> names, List<Long> restoredGenerations) implements Command {
+    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups) implements Command {
+        public CreateShares(List<String> names, List<Long> restoredGenerations) {
+            this(names, restoredGenerations, List.of());
+        }
+
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
@@ -177,14 +185,21 @@ public sealed interface Command extends Message {
                     .create(
                             names,
                             name -> restored.getOrDefault(name, next),
-                            state.layout().groupCount(),
+                            groupsAmong(state.layout().groupCount()),
                             directory.placement())));
+        }
+
+        private List<Integer> groupsAmong(int count) {
+            List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
+            Set<Integer> lost = new HashSet<>(lostGroups);
+            return lost.containsAll(all) ? all : all.stream().filter(group -> !lost.contains(group)).toList();
         }
 
         @Override
         public void write(ByteWriter out) {
             out.writeByte(3).writeStrings(names);
             out.writeList(restoredGenerations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
+            out.writeList(lostGroups, (Integer group, ByteWriter list) -> list.writeVarint(group));
         }
     }
 
@@ -594,7 +609,7 @@ public sealed interface Command extends Message {
         return switch (kind) {
             case 1 -> new Adopt(DirectoryState.read(in));
             case 2 -> new Fence(in.readVarint());
-            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readList(ByteReader::readVarint));
+            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readList(ByteReader::readVarint), in.readList(ByteReader::readInt));
             case 4 -> new Register(Member.read(in));
             case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
             case 6 -> new GrowTo(in.readInt());

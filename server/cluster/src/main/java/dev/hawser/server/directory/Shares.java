@@ -151,7 +151,7 @@ public final class Shares {
     }
 
     /** Adds those that are missing, each with the generation that the function gives its name. */
-    Shares create(List<String> names, ToLongFunction<String> generations, int groupCount, SharePlacement placement) {
+    Shares create(List<String> names, ToLongFunction<String> generations, List<Integer> groups, SharePlacement placement) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(
@@ -164,7 +164,7 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new ShareAssigner(this, byNaturalKey, generations, groupCount).deal(missing, placement));
+                : with(new ShareAssigner(this, byNaturalKey, generations, groups).deal(missing, placement));
     }
 
     /** Replaces the entry that has the same id. */

@@ -101,6 +101,13 @@ public final class Paths implements Mesh {
             return known != null && monotonicMicros.getAsLong() - known.heardAtMicros() <= silence.suspectMicros();
         }
 
+        /** Tells whether no leader has announced itself for longer than a failover takes. */
+        public boolean seemsLost() {
+            Leader known = leader;
+            long sinceMicros = known == null ? startMicros : known.heardAtMicros();
+            return monotonicMicros.getAsLong() - sinceMicros > silence.unreachableMicros();
+        }
+
         /** Counts the group as having answered if its leader is still announcing itself, and tells whether it is. */
         public boolean presumeAnswer() {
             boolean announces = isAnnounced();

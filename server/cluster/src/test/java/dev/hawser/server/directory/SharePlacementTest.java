@@ -81,7 +81,7 @@ class SharePlacementTest {
         List<String> names = new ArrayList<>(YARD);
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
-        assertThat(Shares.NONE.create(names, name -> 0, GROUPS, NEIGHBOURS).count())
+        assertThat(Shares.NONE.create(names, name -> 0, upTo(GROUPS), NEIGHBOURS).count())
                 .isEqualTo(401);
     }
 
@@ -89,9 +89,13 @@ class SharePlacementTest {
         Shares shares = first;
         for (int from = 0; from < names.size(); from += atOnce) {
             shares = shares.create(
-                    names.subList(from, Math.min(names.size(), from + atOnce)), name -> 0, groups, placement);
+                    names.subList(from, Math.min(names.size(), from + atOnce)), name -> 0, upTo(groups), placement);
         }
         return shares;
+    }
+
+    private static List<Integer> upTo(int groups) {
+        return IntStream.rangeClosed(1, groups).boxed().toList();
     }
 
     private static long runsIn(Shares shares) {

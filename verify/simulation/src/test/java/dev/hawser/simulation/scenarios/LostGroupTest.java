@@ -55,6 +55,16 @@ class LostGroupTest {
     }
 
     @Test
+    void newSharesGoToTheGroupsThatAreLeft() {
+        Runnable bringBack = loseUntilOut();
+
+        story.cluster.await(
+                client.hawser().createAsync(List.of("new0", "new1", "new2")), Micros.ofSeconds(1), "three shares are created");
+
+        bringBack.run();
+    }
+
+    @Test
     void theShareSaysByNameThatItIsOutAndOnlyTheLastWholeSnapshotHasIt() {
         story.append(client, lists);
         Runnable bringBack = loseUntilOut();

@@ -1,5 +1,7 @@
 package dev.hawser.server.directory.group;
 
+import dev.hawser.server.peers.Paths;
+import java.util.stream.IntStream;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
@@ -26,6 +28,7 @@ public final class ShareFinder {
 
     private final DirectoryCopy copy;
     private final DirectoryClient client;
+    private final Paths paths;
 
     private record Wanted(String name, long generation) {
         private static final Pattern WITH_GENERATION = Pattern.compile("(.*)\\*([0-9]{1,18})", Pattern.DOTALL);
@@ -50,10 +53,11 @@ public final class ShareFinder {
         }
 
         /** It names all the shares, since each gateway that gets a copy of the order may lack others. */
-        Command creation() {
+        Command creation(List<Integer> lostGroups) {
             return new Command.CreateShares(
                     wanted.stream().map(Wanted::name).toList(),
-                    partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of());
+                    partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of(),
+ partOfRestore ? List.of() : lostGroups);
         }
 
         List<ShareEntry> in(Directory directory, boolean create) {
@@ -64,7 +68,8 @@ public final class ShareFinder {
         }
     }
 
-    public ShareFinder(DirectoryCopy copy, DirectoryClient client) {
+    public ShareFinder(DirectoryCopy copy, DirectoryClient client, Paths paths) {
+        this.paths = paths;
         this.copy = copy;
         this.client = client;
     }
@@ -86,7 +91,7 @@ public final class ShareFinder {
         Ticket ticket = confirmation.ticket();
         if (ticket != null) {
             client.submit(
-                    new Command.Ordered(ticket, Orders.NO_SUBJECT, search.creation()),
+                    new Command.Ordered(ticket, Orders.NO_SUBJECT, search.creation(lostGroups())),
                     () -> create(asked, confirmation.withoutTicket(), answer),
                     lookUp);
             return;
@@ -98,6 +103,14 @@ public final class ShareFinder {
                 lookUp.accept(directory);
             }
         }));
+    }
+
+    private List<Integer> lostGroups() {
+        Directory directory = copy.latest();
+        return IntStream.rangeClosed(1, directory == null ? 0 : directory.layout().groupCount())
+                .filter(group -> paths.group(group).seemsLost())
+                .boxed()
+                .toList();
     }
 
     private boolean isValid(Search search, boolean create, Answer<?> answer) {

@@ -207,6 +207,18 @@ class NettyMeshTest {
     }
 
     @Test
+    void aServerWithoutAClusterKeepsTheAddressOfASeedWhoseIdAnotherClusterHasToo() throws Exception {
+        open(one, 0);
+        try (var foreign = new Endpoint(2, Map.of("seeds.1", one.address()))) {
+            foreign.mesh.joinCluster(0xB);
+            foreign.mesh.send(group(1, 0), new byte[1]);
+            delivered.take();
+
+            assertThat(one.mesh.addressBook().addressOf(2)).isEqualTo(two.address());
+        }
+    }
+
+    @Test
     void aSecondServerWithOneIdIsNeverHeardAndIsToldToEnd() throws Exception {
         open(two, 0);
         sendUntilDelivered();
