@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** Such an `update` can conflict. Replicas judge a guard for null differently, so a log from before this fix must not be replayed.
 
 **Test.** `FieldsTest.aStoredNullCountsAsAMissingField`, `VersionsTest.aGuardHoldsForWhatAMissingFieldIsReadAs`, and in `collections.test.ts`, "a guard for null holds for a null that Java has stored". All failed before the fix.
+
+**Review.** A tester broke the first fix on real servers. It judged by the decoded record, so a guard passed over an enum constant that the program did not know, such as a customs hold. A field with unknown parts is now compared as it is stored. `VersionsTest.aGuardDoesNotPassOverAnUnknownConstant` failed before.

@@ -8,8 +8,9 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** A server without a directory fetched one from whoever it heard first.
 
-**Fix.** It fetches only from a seed, unless all its seeds have said that they are empty too. Until it has a cluster, no greeting changes a seed's address.
+**Fix.** It fetches from a seed, and from another server only once no seed has offered a directory for 1.5 s. Until it has a cluster, no greeting changes a seed's address.
+A first version never took another's unless all seeds were heard to be empty, and the simulation's forces then failed. With all seeds down or empty, a server that is left over cannot be told from the last that has the cluster's directory, so it must be stopped, as the guide to restoring says.
 
-**Cost.** An empty server waits while none of its seeds that has a cluster is in reach at the configured address. Its log says so, and naming a running server in `[seeds]` ends that.
+**Cost.** An empty server whose seeds are all down or empty joins 1.5 s later. It needs the right address of a seed that runs.
 
 **Test.** `HeartbeatsTest`, and `NettyMeshTest.aServerWithoutAClusterKeepsTheAddressOfASeedWhoseIdAnotherClusterHasToo`. All failed before the fix.

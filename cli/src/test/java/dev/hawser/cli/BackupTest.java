@@ -400,6 +400,30 @@ class BackupTest {
     }
 
     @Test
+    void aRestoreHoldsOnlyAPartOfTheDataAtATime() throws IOException, OutcomeUnknownException {
+        String megabyte = "x".repeat(1_000_000);
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            for (Share share : hawser.create(List.of("a", "b", "c", "d"))) {
+                SharedMap<Integer, String> boxes = share.map("boxes", Integer.class, String.class);
+                hawser.run(tx -> IntStream.range(0, 3).forEach(box -> boxes.put(tx, box, megabyte)));
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(SMALL)) {
+            Hawser client = restored.connect();
+            var mostOpen = new AtomicLong();
+
+            Restorer.restore(file, () -> spying(client, call -> mostOpen.accumulateAndGet(client.snapshot().shares().size(), Math::max)));
+
+            assertThat(mostOpen).hasValueBetween(1, 2);
+            Hawser hawser = restored.connect();
+            int count = hawser.transact(hawser.open("d").map("boxes", Integer.class, String.class)::size);
+            assertThat(count).isEqualTo(3);
+        }
+    }
+
+    @Test
     void aRestoreSlowsDownForServersWithLittleMemory() throws OutcomeUnknownException {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();

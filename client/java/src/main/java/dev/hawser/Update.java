@@ -32,8 +32,8 @@ public final class Update {
     }
 
     /**
-     * Requires a field to have this value just before the update. The leader compares what is stored, so a field that an
-     * older version of the record never wrote equals null and nothing else.
+     * Requires a field to have this value just before the update. A field that an older version of the record never wrote equals
+     * null, and also the default that it is read as. One that holds a constant which this version does not know equals nothing.
      */
     public Update onlyIf(String field, @Nullable Object expected) {
         return new Update(values, with(guards, field, expected));

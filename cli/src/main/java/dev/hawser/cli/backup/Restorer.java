@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -30,6 +31,10 @@ import java.util.stream.IntStream;
 /** Fills a new cluster from a backup. It can be interrupted and run again, and then skips what is already there. */
 public final class Restorer {
     private static final int SHARES_AT_ONCE = 256;
+
+    /** The command and its gateway hold all of each share that is open. A larger share than this is filled alone. */
+    private static final long BYTES_AT_ONCE = 8 << 20;
+
     private static final int MOST_BLOCKS_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
     private static final TransactionOptions OPTIONS =
@@ -60,11 +65,12 @@ public final class Restorer {
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
     public static Manifest restore(Path path, Supplier<Hawser> connect) throws IOException {
         Manifest manifest = BackupFile.verify(path);
+        long[] sizes = sizesOfShares(path, manifest);
         String order = Json.write(Order.forBackup(manifest.id(), startTimeFor(manifest)));
         try (Hawser hawser = connect.get();
                 BackupFile file = BackupFile.open(path)) {
             hawser.admin("begin-restore", order);
-            new Restorer(hawser, order).copy(manifest, file);
+            new Restorer(hawser, order).copy(manifest, sizes, file);
             hawser.admin("finish-restore", order);
         }
         return manifest;
@@ -75,14 +81,36 @@ public final class Restorer {
         return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
-    private void copy(Manifest manifest, BackupFile file) throws IOException {
+    private static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
+        long[] sizes = new long[manifest.shares().size()];
+        try (BackupFile file = BackupFile.open(path)) {
+            for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
+                for (Change.Put put : block.objects()) {
+                    sizes[block.share()] += put.key().length() + put.object().length;
+                }
+            }
+        }
+        return sizes;
+    }
+
+    /** Returns the end of the shares that are filled together, from this one on. */
+    private static int endOfBatch(long[] sizes, int from) {
+        int to = from + 1;
+        long bytes = sizes[from];
+        while (to < Math.min(sizes.length, from + SHARES_AT_ONCE) && bytes + sizes[to] <= BYTES_AT_ONCE) {
+            bytes += sizes[to++];
+        }
+        return to;
+    }
+
+    private void copy(Manifest manifest, long[] sizes, BackupFile file) throws IOException {
         List<String> hidden = IntStream.range(0, manifest.shares().size())
                 .mapToObj(i -> Provenance.restoringName(
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
         Block block = file.nextBlock();
-        for (int from = 0; from < hidden.size(); from += SHARES_AT_ONCE) {
-            int to = Math.min(hidden.size(), from + SHARES_AT_ONCE);
+        for (int from = 0, to; from < hidden.size(); from = to) {
+            to = endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
                 awaitInFlight(blocksInFlight - 1);

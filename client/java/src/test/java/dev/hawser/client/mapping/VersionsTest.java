@@ -329,6 +329,18 @@ class VersionsTest {
     }
 
     @Test
+    void aGuardDoesNotPassOverAnUnknownConstant() {
+        byte[] object = Objects.requireNonNull(share.peek(KEY));
+        ShareWriter defaulting = shareWith(object);
+
+        old.update(share, KEY, Update.set("weight", 2).onlyIf("history", Set.of(OldStatus.LOADED)));
+        ObjectMapper.of(Defaulting.class).update(defaulting, KEY, Update.set("weight", 2).onlyIf("status", OldStatus.EMPTY));
+
+        assertThat(share.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));
+        assertThat(defaulting.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));
+    }
+
+    @Test
     void aGuardHoldsForWhatAMissingFieldIsReadAs() {
         byte[] object = ObjectMapper.of(OldStop.class).encode(new OldStop("Oslo"));
         ShareWriter current = shareWith(object);

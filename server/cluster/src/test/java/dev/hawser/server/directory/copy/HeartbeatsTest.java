@@ -61,12 +61,11 @@ class HeartbeatsTest {
     }
 
     @Test
-    void itTakesAnyOnceAllItsSeedsHaveSaidThatTheyAreEmptyToo() {
-        hear(1, NO_CLUSTER);
+    void itTakesAnyOnceNoSeedHasOfferedOneForAsLongAsMakesAServerCountAsDown() {
         hear(4, ITS_CLUSTER);
+        hear(1, NO_CLUSTER);
         assertThat(asked).isEmpty();
 
-        hear(3, NO_CLUSTER);
         hear(4, ITS_CLUSTER);
         assertThat(asked).containsExactly(4);
     }

@@ -1,0 +1,15 @@
+# A restore's own copies fill its gateway
+
+Reports: none. Harm: broken promise. State: fixed.
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A healthy cluster had three stores of 768 MB and a gateway of 256 MB. Restoring its backup into the same servers stopped with `CLUSTER_FULL`, and running it again added nothing.
+
+**Cause.** The command held 256 shares open at a time, whatever their size, and its gateway counted those copies as the cluster's data.
+
+**Fix.** It holds 8 MB of shares at a time, or one larger share, and connects as an operator's tool.
+
+**Cost.** It reads the file once more. Large shares are created in smaller batches, so neighbours by name are [less often](../placement.md) in one group.
+
+**Test.** `BackupTest.aRestoreHoldsOnlyAPartOfTheDataAtATime`, which failed before the fix.
