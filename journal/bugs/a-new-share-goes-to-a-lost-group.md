@@ -12,4 +12,4 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** The command in the directory's log has one more list. Groups are less even after an outage, until later shares or the balancer make up for it.
 
-**Test.** `LostGroupTest.newSharesGoToTheGroupsThatAreLeft`, which failed before the fix.
+**Test.** `LostGroupTest.newSharesGoToTheGroupsThatAreLeft`, which failed before the fix. `soTheyDoAtAGatewayThatHasNeverHeardOfTheLostOne` holds it after a restart.

@@ -414,7 +414,12 @@ class BackupTest {
             Hawser client = restored.connect();
             var mostOpen = new AtomicLong();
 
-            Restorer.restore(file, () -> spying(client, call -> mostOpen.accumulateAndGet(client.snapshot().shares().size(), Math::max)));
+            Restorer.restore(
+                    file,
+                    () -> spying(
+                            client,
+                            call -> mostOpen.accumulateAndGet(
+                                    client.snapshot().shares().size(), Math::max)));
 
             assertThat(mostOpen).hasValueBetween(1, 2);
             Hawser hawser = restored.connect();

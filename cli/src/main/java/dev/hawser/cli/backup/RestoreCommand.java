@@ -42,7 +42,8 @@ public final class RestoreCommand extends PrintingCommand {
                 out().println(path + " is whole: " + BackupCommand.describe(BackupFile.verify(path)) + ".");
             } else {
                 Manifest manifest = Restorer.restore(
-                        path, () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
+                        path,
+                        () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
                 out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
             }
         } catch (IOException failure) {

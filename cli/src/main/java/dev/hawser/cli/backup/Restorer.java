@@ -1,6 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -9,6 +8,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;

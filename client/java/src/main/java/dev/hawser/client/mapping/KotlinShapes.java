@@ -53,7 +53,8 @@ final class KotlinShapes {
                 arguments -> Arrays.asList(arguments).contains(Shape.DEFAULT)
                         ? buildWithDefaults(constructor, arguments)
                         : direct.build(arguments),
-                false, null);
+                false,
+                null);
     }
 
     private static @Nullable Shape ofObject(Class<?> type) throws ReflectiveOperationException {

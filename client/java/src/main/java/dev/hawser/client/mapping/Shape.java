@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param isSingleton whether the builder always gives the same instance
  * @param twinBuilder builds an instance of its own that equals the singleton, if there can be one
  */
-public record Shape(Class<?> type, List<Property> properties, Builder builder, boolean isSingleton, @Nullable Builder twinBuilder) {
+public record Shape(
+        Class<?> type,
+        List<Property> properties,
+        Builder builder,
+        boolean isSingleton,
+        @Nullable Builder twinBuilder) {
     /** Stands among a builder's arguments for a property that is to get its default. */
     static final Object DEFAULT = new Object();
 
@@ -132,7 +137,8 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                 type,
                 properties,
                 calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))),
-                false, null);
+                false,
+                null);
     }
 
     private static boolean isNullable(RecordComponent component) {

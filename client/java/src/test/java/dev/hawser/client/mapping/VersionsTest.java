@@ -334,7 +334,8 @@ class VersionsTest {
         ShareWriter defaulting = shareWith(object);
 
         old.update(share, KEY, Update.set("weight", 2).onlyIf("history", Set.of(OldStatus.LOADED)));
-        ObjectMapper.of(Defaulting.class).update(defaulting, KEY, Update.set("weight", 2).onlyIf("status", OldStatus.EMPTY));
+        ObjectMapper.of(Defaulting.class)
+                .update(defaulting, KEY, Update.set("weight", 2).onlyIf("status", OldStatus.EMPTY));
 
         assertThat(share.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));
         assertThat(defaulting.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));

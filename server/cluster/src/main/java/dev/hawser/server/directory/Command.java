@@ -1,8 +1,5 @@
 package dev.hawser.server.directory;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -12,8 +9,11 @@ import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the directory, as group 0 logs it. One that a late copy could do harm with is logged inside an {@link Ordered}. */
@@ -159,7 +159,8 @@ public sealed interface Command extends Message {
      * @param restoredGenerations for each name, its generation in the backup that is being restored; or else empty
      * @param lostGroups those that seem to have no leader, and so get no share
      */
-    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups) implements Command {
+    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups)
+            implements Command {
         public CreateShares(List<String> names, List<Long> restoredGenerations) {
             this(names, restoredGenerations, List.of());
         }
@@ -192,7 +193,9 @@ public sealed interface Command extends Message {
         private List<Integer> groupsAmong(int count) {
             List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
             Set<Integer> lost = new HashSet<>(lostGroups);
-            return lost.containsAll(all) ? all : all.stream().filter(group -> !lost.contains(group)).toList();
+            return lost.containsAll(all)
+                    ? all
+                    : all.stream().filter(group -> !lost.contains(group)).toList();
         }
 
         @Override
@@ -609,7 +612,11 @@ public sealed interface Command extends Message {
         return switch (kind) {
             case 1 -> new Adopt(DirectoryState.read(in));
             case 2 -> new Fence(in.readVarint());
-            case 3 -> new CreateShares(in.readList(ByteReader::readString), in.readList(ByteReader::readVarint), in.readList(ByteReader::readInt));
+            case 3 ->
+                new CreateShares(
+                        in.readList(ByteReader::readString),
+                        in.readList(ByteReader::readVarint),
+                        in.readList(ByteReader::readInt));
             case 4 -> new Register(Member.read(in));
             case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
             case 6 -> new GrowTo(in.readInt());

@@ -151,7 +151,8 @@ public final class Shares {
     }
 
     /** Adds those that are missing, each with the generation that the function gives its name. */
-    Shares create(List<String> names, ToLongFunction<String> generations, List<Integer> groups, SharePlacement placement) {
+    Shares create(
+            List<String> names, ToLongFunction<String> generations, List<Integer> groups, SharePlacement placement) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(

@@ -83,6 +83,7 @@ public final class Paths implements Mesh {
     /** The health of one group. Only a gateway asks groups anything, so on other servers none is ever silent. */
     public final class Group {
         private final AtomicLong silenceMicros = new AtomicLong();
+        private final long knownSinceMicros = monotonicMicros.getAsLong();
         private volatile @Nullable Leader leader;
         private volatile boolean blamed;
 
@@ -104,7 +105,7 @@ public final class Paths implements Mesh {
         /** Tells whether no leader has announced itself for longer than a failover takes. */
         public boolean seemsLost() {
             Leader known = leader;
-            long sinceMicros = known == null ? startMicros : known.heardAtMicros();
+            long sinceMicros = known == null ? knownSinceMicros : known.heardAtMicros();
             return monotonicMicros.getAsLong() - sinceMicros > silence.unreachableMicros();
         }
 

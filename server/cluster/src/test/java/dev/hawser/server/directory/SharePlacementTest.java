@@ -81,7 +81,9 @@ class SharePlacementTest {
         List<String> names = new ArrayList<>(YARD);
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
-        assertThat(Shares.NONE.create(names, name -> 0, upTo(GROUPS), NEIGHBOURS).count())
+        assertThat(Shares.NONE
+                        .create(names, name -> 0, upTo(GROUPS), NEIGHBOURS)
+                        .count())
                 .isEqualTo(401);
     }
 

@@ -56,7 +56,9 @@ class FallingBehindTest {
 
     @Test
     void tailsOfTheUsualSizeAreBoundedInAllToo() {
-        var tight = new Scene(GatewaySettings.DEFAULT.withTail(Micros.ofSeconds(10), 2_000_000).withTailBudget(1_000_000));
+        var tight = new Scene(GatewaySettings.DEFAULT
+                .withTail(Micros.ofSeconds(10), 2_000_000)
+                .withTailBudget(1_000_000));
         ScriptedProcess watcher = tight.process(tight.yard, tight.berth);
 
         for (int i = 0; i < 19; i++) {

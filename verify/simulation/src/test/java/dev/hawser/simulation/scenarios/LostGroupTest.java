@@ -59,7 +59,26 @@ class LostGroupTest {
         Runnable bringBack = loseUntilOut();
 
         story.cluster.await(
-                client.hawser().createAsync(List.of("new0", "new1", "new2")), Micros.ofSeconds(1), "three shares are created");
+                client.hawser().createAsync(List.of("new0", "new1", "new2")),
+                Micros.ofSeconds(1),
+                "three shares are created");
+
+        bringBack.run();
+    }
+
+    @Test
+    void soTheyDoAtAGatewayThatHasNeverHeardOfTheLostOne() {
+        Runnable bringBack = loseUntilOut();
+        story.cluster.gateways().forEach(gateway -> {
+            gateway.cutPower();
+            gateway.start();
+        });
+        story.passMillis(5_000);
+
+        story.cluster.await(
+                client.hawser().createAsync(List.of("new0", "new1", "new2")),
+                Micros.ofSeconds(1),
+                "three shares are created");
 
         bringBack.run();
     }

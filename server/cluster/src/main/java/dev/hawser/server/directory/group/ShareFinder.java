@@ -1,7 +1,5 @@
 package dev.hawser.server.directory.group;
 
-import dev.hawser.server.peers.Paths;
-import java.util.stream.IntStream;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
@@ -14,11 +12,13 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
+import dev.hawser.server.peers.Paths;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds shares in this server's copy, and asks the directory's leader about the rest. It runs on the control loop. */
@@ -57,7 +57,7 @@ public final class ShareFinder {
             return new Command.CreateShares(
                     wanted.stream().map(Wanted::name).toList(),
                     partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of(),
- partOfRestore ? List.of() : lostGroups);
+                    partOfRestore ? List.of() : lostGroups);
         }
 
         List<ShareEntry> in(Directory directory, boolean create) {
@@ -107,7 +107,8 @@ public final class ShareFinder {
 
     private List<Integer> lostGroups() {
         Directory directory = copy.latest();
-        return IntStream.rangeClosed(1, directory == null ? 0 : directory.layout().groupCount())
+        return IntStream.rangeClosed(
+                        1, directory == null ? 0 : directory.layout().groupCount())
                 .filter(group -> paths.group(group).seemsLost())
                 .boxed()
                 .toList();

@@ -74,7 +74,8 @@ class HeartbeatsTest {
         long version = cluster == NO_CLUSTER ? 0 : 5;
         heartbeats.onAlive(
                 server,
-                new ToServer.Alive(cluster, version, 1, true, List.of(), false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
+                new ToServer.Alive(
+                        cluster, version, 1, true, List.of(), false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
         loop.passMillis(1_000);
     }
 

@@ -1,8 +1,8 @@
 package dev.hawser.server.gateway.hub;
 
-import java.util.Arrays;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.gateway.GatewaySettings;
+import java.util.Arrays;
 
 /** Decides how much of the tails of one group's shares is old enough to fold. */
 final class TailPolicy {
@@ -36,7 +36,8 @@ final class TailPolicy {
 
     /** Returns the size at which a tail is cut however young it is, given the sizes of all the gateway's tails. */
     static int limitBytes(GatewaySettings settings, long[] sizes) {
-        long swollenTails = Arrays.stream(sizes).filter(size -> size > settings.tailBytes()).count();
+        long swollenTails =
+                Arrays.stream(sizes).filter(size -> size > settings.tailBytes()).count();
         long fairBytes = Math.max(settings.tailBytes(), settings.tailBudgetBytes() / Math.max(1, swollenTails));
         long allBytes = Math.max(settings.tailBytes(), BUDGETS_IN_ALL * settings.tailBudgetBytes());
         return (int) Math.min(HARD_LIMIT_BYTES, Math.min(fairBytes, levelWithin(sizes, allBytes)));

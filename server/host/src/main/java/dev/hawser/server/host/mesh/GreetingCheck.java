@@ -62,7 +62,8 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
 
     private void admit(Channel channel, Greeting heard, Greeting answer) {
         if (channel.isActive()) {
-            // A server that does not know its cluster cannot tell a seed from another cluster's server with the same id.
+            // A server that does not know its cluster cannot tell a seed from another cluster's server with the same
+            // id.
             boolean mayBeForeign = answer.clusterId() == 0 && heard.clusterId() != 0;
             if (!mayBeForeign || mesh.addressBook().addressOf(heard.from()) == null) {
                 mesh.addressBook().heardFrom(heard.from(), heard.address());
