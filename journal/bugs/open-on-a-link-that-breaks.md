@@ -22,7 +22,7 @@ A download still cannot end if, between two breaks, the link carries less than o
 
 **Test.** `SlowLinkLimitsTest.anOpenEndsThough…`, which is the first reproduction, `anOpenWhoseDownloadIsLost…` and `anOpenOfALostShareEnds…`, and two tests in `slow-link.test.ts`. All failed before the fix. So did `aShareThatIsAskedForAgainAndAgainOpens…`.
 `ResumedDownloadTest` compares every view with what was committed, while links break and gateways restart (`-Ddownload.seeds=N` runs more). `LostHistoryTest.aDownloadDoesNotGoOnFromWhatWasLost` fails without the bookmarks, or without the question to a former group.
-`resumed-download.test.ts` runs on a real server. Half the simulation's runs break links in mid-download (`BrokenDownloads`).
+`resumed-download.test.ts` runs on a real server. Half the simulation's runs break the links of long downloads (`BrokenDownloads`), but its shares are mostly too small for those: none of nine runs that were looked at resumed one.
 
 **Review.** A second person broke the fix. A process that left a gateway on notice of a planned stop lost its download, and that time counted, so an open on a sound link failed. The time lost in up to three moves that a gateway asks for is now excused.
 `SlowLinkLimitsTest.anOpenOutlastsThePlannedStopOfItsGateway` and a test in `slow-link.test.ts` failed before.
