@@ -27,8 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class WatchersTest extends ClientStory {
@@ -154,6 +156,35 @@ class WatchersTest extends ClientStory {
         assertThat(told.get(1).shares()).containsExactly("berth");
         assertThat(told.get(1).commits()).hasSize(1);
         assertThat(keys(told.get(1), "yard")).isEmpty();
+    }
+
+    /** The close comes while another thread prepares one of many calls, and so at any point of that. */
+    @RepeatedTest(30)
+    void aShareThatIsClosedWhileACallIsPreparedIsNotTakenForANewOne() throws InterruptedException {
+        var calls = new AtomicInteger();
+        var takenForNew = new AtomicInteger();
+        for (int i = 0; i < 2_000; i++) {
+            client.watch(watcherThread::add, (snapshot, changes) -> {
+                if (!changes.isCatchUp()) {
+                    calls.incrementAndGet();
+                    takenForNew.addAndGet(
+                            snapshot.holds("yard") && !changes.before().holds("yard") ? 1 : 0);
+                }
+            });
+        }
+        loop.settle();
+        runWatcher();
+        gateway.send(entry(YARD, 101, foreign(1), put("slot", "x")), end(101));
+
+        var watching = new Thread(this::runWatcher);
+        watching.start();
+        while (calls.get() == 0 && watching.isAlive()) {
+            Thread.onSpinWait();
+        }
+        yard.close();
+        watching.join();
+
+        assertThat(takenForNew).hasValue(0);
     }
 
     @Test

@@ -71,11 +71,12 @@ final class ChangeNotifier extends Notifier {
     @Override
     Runnable takeNews() {
         News next = beforeDeletion.isEmpty() ? news : beforeDeletion;
-        // Shares may have been closed while the news waited for the executor.
-        View view = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest)
-                .withoutUnwantedShares();
+        View offered = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest);
         // A share that has been closed and opened again is new to the watcher.
-        View before = seen == null ? view.withoutShares() : seen.withoutUnwantedShares();
+        View before = seen == null ? offered.withoutShares() : seen.withoutUnwantedShares();
+        // Shares may have been closed while the news waited. This looks last, so it lacks any that another thread
+        // closes just now.
+        View view = offered.withoutUnwantedShares();
         if (!lastSeen.isEmpty()) {
             lastSeen = lastSeenOf(before.unavailableShares(), before);
         }
