@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -158,9 +159,14 @@ class WatchersTest extends ClientStory {
         assertThat(keys(told.get(1), "yard")).isEmpty();
     }
 
-    /** The close comes while another thread prepares one of many calls, and so at any point of that. */
+    /** The close comes while another thread prepares one of many calls, and so at any point of that. The other shares make it take long. */
     @RepeatedTest(30)
     void aShareThatIsClosedWhileACallIsPreparedIsNotTakenForANewOne() throws InterruptedException {
+        List<Integer> others = IntStream.range(10, 2_010).boxed().toList();
+        var opening = client.openAsync(others.stream().map(id -> "other" + id).toList());
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), others), end(100));
+        confirmView();
+        assertThat(opening).isDone();
         var calls = new AtomicInteger();
         var takenForNew = new AtomicInteger();
         for (int i = 0; i < 2_000; i++) {
@@ -174,7 +180,7 @@ class WatchersTest extends ClientStory {
         }
         loop.settle();
         runWatcher();
-        gateway.send(entry(YARD, 101, foreign(1), put("slot", "x")), end(101));
+        gateway.send(entry(YARD, 1_001, foreign(1), put("slot", "x")), end(1_001));
 
         var watching = new Thread(this::runWatcher);
         watching.start();
@@ -184,6 +190,7 @@ class WatchersTest extends ClientStory {
         yard.close();
         watching.join();
 
+        assertThat(calls).hasPositiveValue();
         assertThat(takenForNew).hasValue(0);
     }
 
