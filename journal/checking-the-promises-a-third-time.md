@@ -2,20 +2,20 @@
 
 Which of the [65 promises](../docs/promises.md) does the running system keep, before and amid the third set of fixes? [The first check](checking-the-promises.md) describes the method.
 
-Somebody who wrote none of the code checked `43447601`, `5f7630c5` and `e7137cbe`, in that order, and the first of them by far the most. Nothing later was checked.
-Every server and client was a process of its own, on six cores of a busy machine. Up to three runs went at a time on the first commit, and one or two on the others. Every run is listed here. Two reproductions were repeated with more processor time, and both results are given.
+Somebody who wrote none of the code checked `43447601`, `5f7630c5` and `e7137cbe`, in that order, and the first of them by far the most. On `68b031e8` only two fixes were tried. Nothing later was checked.
+Every server and client was a process of its own, on six cores of a busy machine. Up to three runs went at a time, except where one is marked "alone". Every run is listed here. Two reproductions were repeated with more processor time, and both results are given.
 
 ## What was broken
 
 | Rows | What the clients saw | Where | State |
 |---|---|---|---|
-| 36 | Without any fault, a Java watcher was told that a commit had added a key which it had changed. Another thread had closed the share just as the call was prepared, between two looks at which shares are closed | `mild` 501, `close-race` | New |
-| 22, 41, 44 | A long transaction that had said 2 s was cut off in its turn, and other writers waited 9 s or were aborted. By reading, each turn that it had lost to a move of the share had doubled its lease | The audit, `moved-turns` 507 | New |
-| 35 | While a data group was down, a new share was placed in it, and its `create` failed | `beside-a-lost-group` 502 and 506 | New |
+| 36 | Without any fault, a Java watcher was told that a commit had added a key which it had changed. Another thread had closed the share just as the call was prepared, between two looks at which shares are closed | `mild` 501, `close-race` | New, and [mended](bugs/a-watcher-takes-a-closing-share-for-new.md). Kept on `68b031e8` |
+| 22, 41, 44 | A long transaction that had said 2 s was cut off in its turn, and other writers waited 9 s or were aborted. By reading, each turn that it had lost to a move of the share had doubled its lease | The audit, `moved-turns` 507 | New. No fix was checked |
+| 35 | While a data group was down, a new share was placed in it, and its `create` failed | `beside-a-lost-group` 502 and 506 | New, and [mended](bugs/a-new-share-goes-to-a-lost-group.md). Kept on `68b031e8` |
 | 35 | While any group was down, an id from another process was refused on a healthy share. Without the directory, a confirmed commit did not resolve | `beside-a-lost-group` | The documents admit both |
 | 41 | One of three servers was down, and a second restarted with its disk intact. All calls were refused | `second-restart` 501 | A known limit, and the price of row 4 |
 | 2, 4, 5, 9, 10, 39 | Two servers came back from snapshots, and the only one that knew better was out of reach. A transaction read a value older than a confirmed one | `old-voters` 1 | [Partly fixed](bugs/old-copies-start-a-stopped-group.md) |
-| 10, 43 | In a split with leaping clocks, later commits got earlier times, 102 times | `split-drift` 502 | [Partly fixed](bugs/views-against-real-time.md). It still happened 55 times on `e7137cbe` |
+| 10, 43 | In a split with leaping clocks, later commits got earlier times, 102 times | `split-drift` 502 | [Partly fixed](bugs/views-against-real-time.md). It still happened 55 times on `e7137cbe`, where no view showed it |
 | 56 | Commits of 12 and 22 MB on full heaps ended as unknown, and were not refused | `full-heap` 501 | [Mended](bugs/a-commit-too-large-to-arrive.md). Kept on `e7137cbe` |
 | 57 | An open failed on a slow link that broke every 6 s | `slow-link` 502 | [Mended](bugs/open-on-a-link-that-breaks.md). Kept on `e7137cbe` |
 | 20, 63 | On starved cores, calls that waited for their executor took 13.4 s (L2), and requests for turns held up a writer for 4.2 s (X13) | The reproductions | With processor time to spare they took 7.9 s and 0.9 s, which is within the limits |
@@ -57,6 +57,7 @@ A run is named by its scenario and its seed. Seeds below 10 are those that first
 | `43447601` | With seed 502: `twins`, `late-witness`, `overlap`, `late-delete`, `late-remove`, `lone-leap`, `gone-for-good`, `expiry`. Also `late-create` 503, `repeated-delete` 503 and `stranded` 4, and the controls `second-restart` 502 and `beside-a-lost-group` 504 |
 | `5f7630c5` | `strangers` 502, `planned` 501, and the controls `moved-turns` 506 (no moves) and `close-race` 502 (no closes) |
 | `e7137cbe` | `mixed` 502, `forced-moves` 502, `ordered` 502, `overlap` 503, `full-heap` 501, `slow-link` 502 |
+| `68b031e8` | `close-race` 501, 503 and 505 |
 
 These are the others:
 
@@ -72,6 +73,7 @@ These are the others:
 | `5f7630c5` | `moved-turns` 501 and 503, in earlier forms | No call failed. Writers waited up to 1.5 s without cuts, and 5.6 s with cuts of 5 s |
 | `e7137cbe` | `split-drift` 502 | Broke row 10 |
 | `e7137cbe` | A first start of `split-drift` 502, `full-heap` 501 and `slow-link` 502 | Did not begin, as their old records were in the way |
+| `68b031e8` | `beside-a-lost-group` 502 | Broke row 35, now only by the id from another process |
 
 ## Audit, torture and reproductions
 
@@ -127,7 +129,7 @@ These are the others:
 | 33 | Refused while cut off | kept | `network` |
 | 34 | Copies catch up | kept | The end of every load |
 | 35 | A lost group takes only its shares | **broken** | `beside-a-lost-group`. Kept in `directory-down` and `create-without-directory` |
-| 36 | Watchers | **broken** | `mild`, `close-race`. Kept in every other load |
+| 36 | Watchers | **broken**, and then kept | `mild`, `close-race`. Kept in every other load |
 | 37 | Nothing after a close | kept | Every load that closes shares. Closing a whole connection was not tried |
 | 38 | Indexes, live queries, `awaitChange` | kept | `wakeups`, every snapshot |
 | 39 | An open is current | **broken** | As 2 |
