@@ -239,7 +239,7 @@ class LimitsTest {
     void anIdentityThatMayWriteNothingCannotFillAHeapThatIsNearlyFull() {
         scene.heap.setClusterLevel(Heap.Level.NEARLY_FULL);
 
-        assertThat(resolvesTaken("stranger", 5, Right.READ)).isBetween(1, 10);
+        assertThat(fencesSent("stranger", 5, Right.READ, 5)).hasSizeBetween(1, 10);
         assertThat(resolvesTaken("crane", 6, Right.WRITE)).isEqualTo(300);
     }
 
