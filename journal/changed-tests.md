@@ -29,7 +29,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. A third person, by reading the final form: it is looser in one point, and rightly. On the old heap nothing is demanded of the delete, as deletes that are always taken leave history without a bound. The load, the 500 bursts and all other checks there are the old ones, and the run on 4 MB is stricter. No form of this story has bounded the overshoot on the old heap. |
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. | That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. | Sound, by a second person's reading. They still forbid an expired id. They no longer demand that an id can be had after a long pause, which is the fix's recorded cost. |
-| `LimitsTest`, three tests of the ration of resolves | They counted the resolves that a gateway took. They now count those for which it asks the groups to keep a record, with the same limits, since [the others](bugs/a-full-cluster-lets-outcomes-expire-unasked.md) are answered too. | Not yet checked by a second person. |
+| `LimitsTest`, three tests of the ration of resolves | They counted the resolves that a gateway took. They now count those for which it asks the groups to keep a record, with the same limits, since [the others](bugs/a-full-cluster-lets-outcomes-expire-unasked.md) are answered too. | As strict for writers and admins, by a second person's reading: a fence that reaches the group shows more than a missing refusal did. It was looser for the identity that may write nothing, whose wide fences would have gone uncounted. That person has made it count all of them again, with the old limits. |
 | The simulation's `PartialCut` | It demanded a commit also of a transaction that the cut had held up for longer than outcomes are kept, which may be drawn as 1.5 s. A group must refuse such an id. The act now accepts that one refusal, if the id really is older than the retention, and demands a commit under a new id while the cut lasts. With the shipped retention it demands what it did. Seed 1053000436 no longer gets there, but 5 of 200 shifts of its cut did, after 1.6 to 1.8 s, and those now pass. | Not yet checked by a second person. |
 | `RejoiningTest.aWipedReplicaTakesALogThatIsLongerThanItsLimitAndNotKnownToBeCommitted` | Its two voters are now forced after one has lost its disk. It used to demand that they go on by themselves, which [could lose commits](bugs/one-of-two-voters-loses-its-disk.md). It still demands a commit and allows no loss, and still fails if a full log cannot grow. | Not yet checked by a second person. |
 
@@ -108,5 +108,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `shortcuts.test.ts`, a main session that enters another era | It clears what the gateway has been sent before the new era, and not after. A redial whose random pause was under 1 ms had its bookmarks cleared too, in 8 of 301 runs. | It passed 1,001 runs, and fails without its fix. A second person agrees that the old order raced. The new one alone would also accept bookmarks from the old session, so it now demands a new dial too. |
 | Torture's `Referee`, again | Before the first fault it watches the load for 5 s, and excuses overloads if it sees one then. It used to look once, before an overload could show, so seeds 912 and 914 failed on six cores that the load alone was too much for. | Looser than the form above, and stricter than the one that excused every overload. The person who checked the promises proposed it, and did not write it. Another who read it finds it sound: it excuses only what showed without any fault. A machine that turns busy only later can still fail it. The proposer has read it too, and seed 914 passes on it. One overload in those 5 s, as of cold processes, excuses all later ones, and the diary does not say so. |
 | `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | As strict, by a second person's reading. The old test was wrong to take for granted that a newcomer loses, which nothing promises. Only a commit is passed over, so an unknown outcome or a refusal still fails it, as do five commits. The deadline and the assertions are the same. |
-| `SlowLinkLimitsTest.anOpenWhoseDownloadIsLostFailsAtOnce…` | Its 2 MB are two objects, and not 2,000. A download of small objects is [no longer lost](bugs/open-on-a-link-that-breaks.md) with its link, and that open now succeeds. The timing and the demands are the same. | Not yet checked by a second person. |
-| The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | Not yet checked by a second person. |
+| `SlowLinkLimitsTest.anOpenWhoseDownloadIsLostFailsAtOnce…` | Its 2 MB are two objects, and not 2,000. A download of small objects is [no longer lost](bugs/open-on-a-link-that-breaks.md) with its link, and that open now succeeds. The timing and the demands are the same. | As strict, by a second person's reading. The old load now opens, which is the fix. The new one still loses its whole download, and must fail as soon, with the same words and as fresh a view afterwards. |
+| The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | As strict, by a second person's reading. No fault or check is gone, and the new fault ends with the others. A seed that once showed a bug need not reach it any more. |

@@ -15,3 +15,5 @@ The limit is rounded up to the next megabyte, so the gateway still judges what i
 Several large commits that arrive together still close connections, and so does an invalid request that names many megabytes of shares.
 
 **Test.** `OversizeCommitTest` was the expected failure. `OutcomesTest` and `commit-limit.test.ts` hold the clients to the limit, and `LimitsTest.aProcessIsToldOnceWhenItsCommitsMustBeSmaller` the gateway.
+
+**Review.** A tester sent commits of 1 to 30 MB from both clients to three real servers of 256 MB with TLS, before and after filling them, in the same sessions. All 26 committed or were refused as overloaded, those of 12 MB and more within 0.3 s. The TypeScript client, whose sockets were counted, kept its session. A limit that falls under a commit on its way was only read.

@@ -20,3 +20,5 @@ An application's own `resolve` is still about the id, and must be, since its ans
 **Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` was the expected failure, and `aMinterThatHasToResolveItsAttemptFindsItsCommitBesideAForgedOneInAnotherGroup` fails if the first commit that is found settles the answer. The wire vectors hold both clients to one fingerprint. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
 
 **Review.** A second person followed the digest through votes, withdrawals, rechecks and checkpoints, and found no way for two copies of one honest attempt to differ. 1,500 harsh seeds tore no commit. That was before the fix of `Resolve`.
+
+**Review.** A tester ran the fix of `Resolve` on three real servers with TLS and tokens. A call lost its verdict, one of its shares was deleted, and its link was reset. It had committed or had never arrived, with no forgery, one in its own group or one in another. All 20 answers, in Java and TypeScript, agreed with the data. The TypeScript attempts had ranges, guards, patches, appends and places in a list, so the two encodings gave one fingerprint for those. No leader changed in these runs.

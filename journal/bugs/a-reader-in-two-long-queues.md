@@ -28,3 +28,5 @@ Each is one run, on busy cores.
 A gateway searches up to 256 KB of a tail for each share of a reader's turn that has waited 3 s. Calls still run out of time, if they wait over 3 s more on the side that they write than on the other. No format changes.
 
 **Test.** `TurnTakingTest.theSessionsOfAReaderShareItsOldRank` was the expected failure, and `aReadersTurnKeepsAllItsClaimsWhileOthersStillWriteWhatItMayOnlyRead` fails without the fix. The simulation has no access control, so only the runs above show the whole.
+
+**Review.** A tester repeated the run of 25 and 25 on a real secured server for 60 s: 240 commits, 8 for the unluckiest, and 7 failed calls. A hostile reader then claimed all of a share with ten busy writers, while it waited behind its own long turn. A quiet key's writer waited 4 s at most, and no call of its failed. That is weak evidence, since the attack held anybody up in only one of four runs. By reading, only older work writes what such a turn claims, so its identity cannot prolong the wait. The line for the old rank was only read.

@@ -14,3 +14,5 @@ The vote went to the old gateway, and the new one had to ask again.
 **Cost.** One more message for each further lane.
 
 **Test.** `RepeatedPartTest.aRepeatByTheGatewayThatAProcessHasLeftDoesNotTakeTheVoteFromItsNewOne`, which failed before the fix. The seed passes at that commit with this fix alone.
+
+**Review.** A tester read the change and found nothing: a request lists each lane once, and only until it is answered. The race was not provoked on real processes.

@@ -27,3 +27,5 @@ A download still cannot end if, between two breaks, the link carries less than o
 **Review.** A second person broke the fix. A process that left a gateway on notice of a planned stop lost its download, and that time counted, so an open on a sound link failed. The time lost in up to three moves that a gateway asks for is now excused.
 `SlowLinkLimitsTest.anOpenOutlastsThePlannedStopOfItsGateway` and a test in `slow-link.test.ts` failed before.
 Leaving a closed share out of a frame held. Four processes on throttled links closed and opened a busy share 689 times, with cancelled opens and broken links, and none of 9,598 views was torn. By reading, neither client sends a close that can cross the answer to an open.
+
+**Review.** A tester ran resumed downloads for 120 s on three real servers with TLS, for an identity that may only read the shares. Links broke every second or so, the shares were busy and were moved 8 times, and 11 servers were killed. TypeScript resumed 179 times. None of 1,000 copies there or 219 in Java had a wrong sum, and all 68 opens that were awaited succeeded.
