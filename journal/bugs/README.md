@@ -29,7 +29,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A sole voter answers from an old disk](a-sole-voter-answers-from-an-old-disk.md) | P10 | lost data | partly fixed |
 | [After a force, a target confirms commits on a share that has yet to arrive, and then halts](a-target-serves-a-share-before-it-arrives.md) | none | lost data | fixed |
 | [An async body commits its first half where `Promise` has been replaced](an-async-body-commits-its-first-half.md) | T3 | lost data | fixed |
-| [An old Java program's edit drops or replaces the wrong unknown part](an-edit-loses-an-unknown-constant.md) | none | lost data | fixed |
+| [An old Java program's edit drops or replaces the wrong unknown part](an-edit-loses-an-unknown-constant.md) | none | lost data | partly fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
@@ -70,6 +70,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
+| [A Java watcher is told that a commit added a key which it changed](a-watcher-takes-a-closing-share-for-new.md) | none | wrong answer | fixed |
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
@@ -172,6 +173,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
+| [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
 | [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | partly fixed |
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |

@@ -8,8 +8,10 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** A singleton cannot carry what it was read from. [An earlier fix](kotlin-unknown-is-written-back-empty.md) gave an instance of its own only to an object named `Unknown`.
 
-**Fix.** Any data object that is read from unknown fields is an instance of its own. A plain object cannot be, so once a process has read one so, writing it throws unless it goes over stored fields of its own.
+**Fix.** Any data object that is read is an instance of its own. A plain object cannot be, so once a process has read one so, writing it throws unless it goes over stored fields of its own.
 
-**Cost.** Such a data object is no longer `===` to the singleton. A program with a plain object must declare it as a data object to go on writing it.
+**Cost.** A data object that was read is no longer `===` to the singleton. A program with a plain object must declare it as a data object to go on writing it.
 
 **Test.** `UnknownChoiceTest.anObjectThatHasGainedFieldsIsWrittenBackWithThemOrRefused`, which failed before the fix.
+
+**Review.** A tester broke the first fix, which gave an instance of its own only to a value with unknown fields. A swap with one that had none left the fields in both places. That is mended, in the same test. A swap of two plain objects [still does nothing](an-edit-loses-an-unknown-constant.md).

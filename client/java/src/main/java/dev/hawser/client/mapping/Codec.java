@@ -43,7 +43,7 @@ interface Codec {
         return false;
     }
 
-    /** Tells the visitor of each enum constant in the stored value, at any depth, apart from a map's keys. */
+    /** Tells the visitor of each enum constant in the stored value, at any depth, and of each null in the place of one. */
     default void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {}
 
     /** Returns false for an enum constant that this version lacks. */

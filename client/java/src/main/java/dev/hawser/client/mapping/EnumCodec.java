@@ -3,11 +3,9 @@ package dev.hawser.client.mapping;
 import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
-import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,36 +81,15 @@ final class EnumCodec implements Codec {
         }
     }
 
-    /** Refuses an edit that drops an unknown constant and adds its enum's stand-in, which may be that constant in another place. */
-    static void requireNoneMoved(RecordCodec record, Slice before, Slice after) {
-        Map<Class<?>, Integer> unknownsDropped = new HashMap<>();
-        Map<Class<?>, Integer> standInsAdded = new LinkedHashMap<>();
-        try {
-            record.forEachConstantIn(before, (codec, name) -> codec.count(name, 1, unknownsDropped, standInsAdded));
-            if (!unknownsDropped.isEmpty()) {
-                record.forEachConstantIn(after, (codec, name) -> codec.count(name, -1, unknownsDropped, standInsAdded));
-            }
-        } catch (MalformedException damaged) {
-            // Writing over a value that cannot be read is the only way to repair it.
-            return;
-        }
-        standInsAdded.forEach((type, added) -> {
-            if (added > 0 && unknownsDropped.getOrDefault(type, 0) > 0) {
-                throw new MappingException("This edit drops a constant of " + type.getSimpleName()
-                        + " that this version does not know, and adds " + STAND_IN
-                        + ". If it moves that constant, the constant "
-                        + "would be lost. If not, drop the one in one put, and add the other in a second.");
-            }
-        });
+    Class<?> type() {
+        return type;
     }
 
-    private void count(
-            Slice name, int sign, Map<Class<?>, Integer> unknownsDropped, Map<Class<?>, Integer> standInsAdded) {
-        if (!knows(name)) {
-            unknownsDropped.merge(type, sign, Integer::sum);
-        } else if (Values.toString(name).equals(STAND_IN)) {
-            standInsAdded.merge(type, -sign, Integer::sum);
-        }
+    /** Tells whether the stored value is the very one that an unknown constant is read as. */
+    boolean isStandIn(Slice stored) {
+        return Tag.NULL.marks(stored)
+                ? standIn() == null
+                : Values.toString(stored).equals(STAND_IN);
     }
 
     private MappingException ambiguousStandIn() {
@@ -134,7 +111,7 @@ final class EnumCodec implements Codec {
 
     @Override
     public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
-        if (Tag.STRING.marks(stored)) {
+        if (Tag.STRING.marks(stored) || Tag.NULL.marks(stored)) {
             visitor.accept(this, stored);
         }
     }

@@ -53,23 +53,21 @@ final class KotlinShapes {
                 arguments -> Arrays.asList(arguments).contains(Shape.DEFAULT)
                         ? buildWithDefaults(constructor, arguments)
                         : direct.build(arguments),
-                false,
-                null);
+                false);
     }
 
     private static @Nullable Shape ofObject(Class<?> type) throws ReflectiveOperationException {
         if (Stream.of(type.getFields()).noneMatch(field -> field.getName().equals("INSTANCE"))) {
             return null;
         }
-        MethodHandles.Lookup lookup = Shape.lookupFor(type);
-        // All instances of a data object are equal, so each value with unknown parts can be read as one of its own.
-        Shape.Builder twin = JvmClassMappingKt.getKotlinClass(type).isData()
-                ? Shape.calling(lookup.findConstructor(type, MethodType.methodType(void.class)))
-                : null;
-        if (twin != null && type.getSimpleName().equals(SealedCodec.STAND_IN)) {
-            return new Shape(type, List.of(), twin, false, null);
+        if (JvmClassMappingKt.getKotlinClass(type).isData()) {
+            // All instances of a data object are equal, so each value can be read as one of its own, with its unknown
+            // parts.
+            MethodHandle constructor = Shape.lookupFor(type).findConstructor(type, MethodType.methodType(void.class));
+            return new Shape(type, List.of(), Shape.calling(constructor), false);
         }
-        return new Shape(type, List.of(), Shape.calling(lookup.findStaticGetter(type, "INSTANCE", type)), true, twin);
+        MethodHandle instance = Shape.lookupFor(type).findStaticGetter(type, "INSTANCE", type);
+        return new Shape(type, List.of(), Shape.calling(instance), true);
     }
 
     private static Shape.Property propertyFor(KParameter parameter, Class<?> type, MethodHandles.Lookup lookup)

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ record ListCodec(Codec element) implements ContainerCodec {
         }
         List<byte[]> parts = new ArrayList<>();
         List<@Nullable Object> added = new ArrayList<>();
-        requireNoChoice((List<?>) value, storedByValue);
+        requireNoChoice((List<?>) value, stored, storedByValue);
         for (Object item : (List<?>) value) {
             Deque<Slice> equal = storedByValue.get(item);
             Slice match = equal == null ? null : equal.poll();
@@ -86,23 +87,38 @@ record ListCodec(Codec element) implements ContainerCodec {
         return Values.ofParts(Tag.LIST, parts);
     }
 
-    /** Stored elements that differ only in hidden parts are read as equal. If some of them are to stay, nothing says which. */
-    private void requireNoChoice(List<?> items, Map<@Nullable Object, Deque<Slice>> storedByValue) {
+    /** Stored elements that differ only in hidden parts are read as equal. If only some of them are to stay, or the order changes, nothing says which goes where. */
+    private void requireNoChoice(List<?> items, Slice stored, Map<@Nullable Object, Deque<Slice>> storedByValue) {
         Map<@Nullable Object, Integer> counts = new HashMap<>();
         items.forEach(item -> counts.merge(item, 1, Integer::sum));
+        boolean keepsOrder = keepsOrder(items, storedByValue.keySet(), (List<?>) decode(stored));
         for (Object item : items) {
             Deque<Slice> equal = storedByValue.get(item);
             if (equal != null
                     && element.mayKeep(item)
-                    && counts.getOrDefault(item, 0) < equal.size()
+                    && (!keepsOrder || counts.getOrDefault(item, 0) < equal.size())
                     && equal.stream()
                             .anyMatch(other -> !Arrays.equals(Values.copy(other), Values.copy(equal.element())))) {
                 throw new MappingException(
-                        "This edit of a nested list drops some of the elements that this version reads as "
+                        "This edit of a nested list drops or moves some of the elements that this version reads as "
                                 + item
-                                + ". They differ in what it does not know, so it could drop the wrong one. Keep such "
+                                + ". They differ in what it does not know, so it could take the wrong one. Keep such "
                                 + "elements in a SharedList, or edit them with a newer version.");
             }
         }
+    }
+
+    private static boolean keepsOrder(List<?> items, Set<@Nullable Object> known, List<?> before) {
+        int from = 0;
+        for (Object item : items) {
+            if (known.contains(item)) {
+                int skipped = before.subList(from, before.size()).indexOf(item);
+                if (skipped < 0) {
+                    return false;
+                }
+                from += skipped + 1;
+            }
+        }
+        return true;
     }
 }

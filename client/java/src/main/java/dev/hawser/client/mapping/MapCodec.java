@@ -57,7 +57,10 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     @Override
     public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
         if (Tag.MAP.marks(stored)) {
-            Values.toPairs(Tag.MAP, stored).values().forEach(value -> values.forEachConstant(Slice.of(value), visitor));
+            Values.toPairs(Tag.MAP, stored).forEach((key, value) -> {
+                keys.forEachConstant(Slice.of(key), visitor);
+                values.forEachConstant(Slice.of(value), visitor);
+            });
         }
     }
 

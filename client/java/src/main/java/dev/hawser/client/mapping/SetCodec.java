@@ -92,7 +92,11 @@ record SetCodec(Codec element) implements ContainerCodec {
     /** A record that was read here may yet be written differently, as when it gains a field of this version. */
     private boolean isAmong(Object record, Set<byte[]> parts) {
         byte[] readFrom = ReadRecords.hiddenFrom(record);
-        return parts.contains(readFrom == null ? element.encode(record) : Tag.RECORD.with(readFrom));
+        return readFrom != null
+                ? parts.contains(Tag.RECORD.with(readFrom))
+                : parts.stream()
+                        .map(Slice::of)
+                        .anyMatch(part -> !element.hides(part) && record.equals(element.decodeNullable(part)));
     }
 
     private static Set<byte[]> sorted(Collection<byte[]> parts) {

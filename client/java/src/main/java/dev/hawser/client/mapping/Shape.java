@@ -17,21 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param properties in the order of the constructor's parameters
  * @param isSingleton whether the builder always gives the same instance
- * @param twinBuilder builds an instance of its own that equals the singleton, if there can be one
  */
-public record Shape(
-        Class<?> type,
-        List<Property> properties,
-        Builder builder,
-        boolean isSingleton,
-        @Nullable Builder twinBuilder) {
+public record Shape(Class<?> type, List<Property> properties, Builder builder, boolean isSingleton) {
     /** Stands among a builder's arguments for a property that is to get its default. */
     static final Object DEFAULT = new Object();
-
-    /** Returns the shape by which a value with unknown parts is built. */
-    Shape forUnknownParts() {
-        return twinBuilder == null ? this : new Shape(type, properties, twinBuilder, false, null);
-    }
 
     /**
      * One parameter of the constructor.
@@ -137,8 +126,7 @@ public record Shape(
                 type,
                 properties,
                 calling(lookup.findConstructor(type, MethodType.methodType(void.class, parameters))),
-                false,
-                null);
+                false);
     }
 
     private static boolean isNullable(RecordComponent component) {

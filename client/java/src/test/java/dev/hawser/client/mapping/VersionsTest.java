@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old program reads and writes what a new one has stored. */
 class VersionsTest {
@@ -296,6 +297,83 @@ class VersionsTest {
                                 KEY,
                                 Update.set("next", OldPlace.UNKNOWN).andSet("later", List.of())))
                 .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void anEditThatMayMoveOneUnknownConstantOverAnotherIsRefusedButAnUpdateIsNot() {
+        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
+        ShareWriter trips = shareWith(ObjectMapper.of(Trip.class).encode(stored));
+
+        assertThatThrownBy(() -> edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(), Map.of())))
+                .isInstanceOf(MappingException.class);
+        ObjectMapper.of(OldTrip.class).update(trips, KEY, Update.set("later", List.of()));
+
+        assertThat(ObjectMapper.of(Trip.class).get(trips, KEY)).isEqualTo(new Trip(Place.CUSTOMS, List.of(), Map.of()));
+    }
+
+    @Test
+    void anEditThatReordersAListWithSeveralUnknownConstantsIsRefused() {
+        var stored = new Trip(Place.YARD, List.of(Place.CUSTOMS, Place.YARD, Place.RAIL), Map.of());
+        List<OldPlace> rotated = List.of(OldPlace.YARD, OldPlace.UNKNOWN, OldPlace.UNKNOWN);
+
+        assertThatThrownBy(() -> edited(stored, trip -> withLater(trip, rotated)))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void soIsOneThatMovesAnUnknownConstantAsANullOrIntoAKey() {
+        record Leg(NewStatus from, NewStatus to, Map<Place, Integer> seen, Place next) {}
+        record OldLeg(@Nullable OldStatus from, @Nullable OldStatus to, Map<OldPlace, Integer> seen, OldPlace next) {}
+        byte[] object = ObjectMapper.of(Leg.class)
+                .encode(new Leg(NewStatus.EMPTY, NewStatus.QUARANTINED, Map.of(), Place.RAIL));
+
+        for (OldLeg moved : List.of(
+                new OldLeg(null, OldStatus.LOADED, Map.of(), OldPlace.UNKNOWN),
+                new OldLeg(OldStatus.EMPTY, null, Map.of(OldPlace.UNKNOWN, 1), OldPlace.YARD))) {
+            assertThatThrownBy(() -> ObjectMapper.of(OldLeg.class).put(shareWith(object), KEY, moved))
+                    .isInstanceOf(MappingException.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "The swap is the same call as one that changes nothing")
+    void twoUnknownConstantsCanBeSwapped() {
+        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
+
+        assertThat(edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of())))
+                .isEqualTo(new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of()));
+    }
+
+    @Test
+    void aNestedSetThatIsWrittenBackKeepsAllTheElementsThatAreReadAsOne() {
+        record Seal(int id, @Nullable String sealer) {}
+        record Box(Set<Seal> seals) {}
+        record OtherSeal(int id, int kg) {}
+        record OtherBox(Set<OtherSeal> seals) {}
+        var stored = new Box(Set.of(new Seal(1, null), new Seal(1, "Bob")));
+        ShareWriter boxes = shareWith(ObjectMapper.of(Box.class).encode(stored));
+        ObjectMapper<OtherBox> other = ObjectMapper.of(OtherBox.class);
+
+        other.put(boxes, KEY, Objects.requireNonNull(other.get(boxes, KEY)));
+
+        assertThat(ObjectMapper.of(Box.class).get(boxes, KEY)).isEqualTo(stored);
+    }
+
+    @Test
+    void aGuardHoldsForAFieldWithUnknownPartsAsItWasReadBesideOneThatIsMissing() {
+        record Ranked(OldStop next, int rank) {}
+        byte[] object = Objects.requireNonNull(share.peek(KEY));
+        Ranked read = Objects.requireNonNull(ObjectMapper.of(Ranked.class).get(share, KEY));
+
+        ObjectMapper.of(Ranked.class)
+                .update(
+                        share,
+                        KEY,
+                        Update.set("rank", 1).onlyIf("next", read.next()).onlyIf("rank", read.rank()));
+
+        assertThat(share.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
     }
 
     private static OldTrip withLater(OldTrip trip, List<OldPlace> later) {
