@@ -28,4 +28,4 @@ A download still cannot end if, between two breaks, the link carries less than o
 `SlowLinkLimitsTest.anOpenOutlastsThePlannedStopOfItsGateway` and a test in `slow-link.test.ts` failed before.
 Leaving a closed share out of a frame held. Four processes on throttled links closed and opened a busy share 689 times, with cancelled opens and broken links, and none of 9,598 views was torn. By reading, neither client sends a close that can cross the answer to an open.
 
-**Review.** A tester ran resumed downloads for 120 s on three real servers with TLS, for an identity that may only read the shares. Links broke every second or so, the shares were busy and were moved 8 times, and 11 servers were killed. TypeScript resumed 179 times. None of 1,000 copies there or 219 in Java had a wrong sum, and all 68 opens that were awaited succeeded.
+**Review.** A tester ran resumed downloads for 120 s on three real servers with TLS, for an identity that may only read the shares. Links broke every second or so, the shares were busy and were moved 8 times, and 11 servers were killed. TypeScript resumed 179 times. None of 1,000 copies there or 219 in Java had a wrong sum, and all 68 opens that were awaited succeeded. An open ten minutes after an abandoned download brought the whole share within a second in both clients. Java had given that part up, and connected again for it.
