@@ -22,7 +22,7 @@ Every server and client was a process of its own, on six cores of a busy machine
 
 ## The checker
 
-The second check's copy was lost, so the first audit's checker was adapted anew. Nobody else has read these changes. After the first five, the judge caught each of 18 facts that were changed in a record.
+The second check's copy was lost, so the first audit's checker was adapted anew. After the first five, the judge caught each of 18 facts that were changed in a record.
 
 | Change | Effect |
 |---|---|
@@ -34,6 +34,10 @@ The second check's copy was lost, so the first audit's checker was adapted anew.
 | The judge also checks the deadlines of calls other than transactions, the reads of a body that throws, the order from the moment of `onDurable`, and watchers after a close | Stricter. The first seven runs lacked this, and no doctored record tests it |
 | `repeated-delete` searches for the moment between a deletion and its answer | Needed, as an order now takes two exchanges |
 | The hostile client confirms tickets and joins long replies. The reproductions of load share six cores, and not eight | Their limits are the same |
+
+**Review.** A second tester read the changes to the judge, the recorder, the rig and the first audit's scenarios, but not the new scenarios or the reproductions. The judge is as strict as before, apart from the two allowances in the table, and stricter elsewhere. No check was removed, and no limit was raised.
+The first allowance takes only the exact state. It applies after any close that the last call *may* not have known of, which is a window of two calls. The second is bounded as the table says, except in `lone-leap` with an even seed, which takes any failure of the one request that follows the leap.
+`old-voters` no longer demands that its move ends, so it is a weaker attack, and a pass would say nothing about former voters. On a new record the final judge caught all 18 changed facts. None of them tests the allowances or the added checks.
 
 Most scenarios of the second check that are named below were written anew from their descriptions. These are new:
 

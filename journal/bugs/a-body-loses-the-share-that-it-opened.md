@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** One more run of a body whose share has been closed or deleted.
 
 **Test.** `OutcomesTest.aBodyThatOpensAndClosesAShareCommitsThoughItsOtherUserLeavesMeanwhile`, which failed before the fix.
+
+**Review.** A tester repeated the first case three times on a real server, and each committed. Threads that opened, used and closed three shares for 15 s had no failure in 1,267 rounds, and the counts were right.

@@ -15,3 +15,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Test.** `FieldsTest.aStoredNullCountsAsAMissingField`, `VersionsTest.aGuardHoldsForWhatAMissingFieldIsReadAs`, and in `collections.test.ts`, "a guard for null holds for a null that Java has stored". All failed before the fix.
 
 **Review.** A tester broke the first fix on real servers. It judged by the decoded record, so a guard passed over an enum constant that the program did not know, such as a customs hold. A field with unknown parts is now compared as it is stored. `VersionsTest.aGuardDoesNotPassOverAnUnknownConstant` failed before.
+A second tester repeated those cases on a real server, and all were right. In 300 races of four connections for a missing field, each had one winner. Two true guards failed together if one field had unknown parts and the other was missing. That has been mended, and passed when it was run again.

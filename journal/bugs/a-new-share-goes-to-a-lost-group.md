@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** The command in the directory's log has one more list. Groups are less even after an outage, until later shares or the balancer make up for it.
 
 **Test.** `LostGroupTest.newSharesGoToTheGroupsThatAreLeft`, which failed before the fix. `soTheyDoAtAGatewayThatHasNeverHeardOfTheLostOne` holds it after a restart.
+
+**Review.** A tester repeated the first case on real servers, and the new shares were created. So were twelve beside a lost group of one replica, and twelve more at a gateway that had restarted since the loss.

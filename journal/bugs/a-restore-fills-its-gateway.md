@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** It reads the file once more. Large shares are created in smaller batches, so neighbours by name are [less often](../placement.md) in one group.
 
 **Test.** `BackupTest.aRestoreHoldsOnlyAPartOfTheDataAtATime`, which failed before the fix.
+
+**Review.** A tester repeated the first case on real servers, and its 550,000 objects were restored in one run. But 1.2 million objects, in 30 shares or in 200, ran the gateway out of memory. It kept each closed copy for 60 s, and did not count those towards the 40% from which it drops them. An ordinary application that opened, filled and closed one share after another killed it in the same way, twice.

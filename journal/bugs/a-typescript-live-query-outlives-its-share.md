@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** In `live-queries.test.ts`, "a query runs again when a share that it read is closed…", which failed before the fix.
+
+**Review.** A tester ran `liveQuery` on a real server through a close, a close with another open, a reopening, the close of one handle of two, and a deletion. Each ended with the right result, and a close alone called no watcher. `useLiveQuery` was only read.

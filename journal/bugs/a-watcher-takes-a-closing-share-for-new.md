@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `WatchersTest.aShareThatIsClosedWhileACallIsPreparedIsNotTakenForANewOne` runs the race 30 times, and failed before the fix.
+
+**Review.** A tester read the change and repeated the race on real servers. None of 3,869 changes was wrong, in 333 rounds of closes.

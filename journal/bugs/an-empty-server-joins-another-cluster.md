@@ -14,3 +14,5 @@ A first version never took another's unless all seeds were heard to be empty, an
 **Cost.** An empty server whose seeds are all down or empty joins 1.5 s later. It needs the right address of a seed that runs.
 
 **Test.** `HeartbeatsTest`, and `NettyMeshTest.aServerWithoutAClusterKeepsTheAddressOfASeedWhoseIdAnotherClusterHasToo`. All failed before the fix.
+
+**Review.** A tester repeated the first case on real servers, and all six empty starts joined the right cluster. So did four beside old servers that had the seeds' ids. But an empty server took two clusters' servers of one id for twins, and had one of them end. If that id was none of its seeds, it was the live cluster's server that ended, in 2 of 22 starts.

@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `MoveShareTest.anOperatorsOrderHoldsThoughAnEarlierMoveHasEndedSinceItWasRead` and `aMoveThatIsBeingCalledOffIsNotTakenForTheOneThatIsOrdered`, which failed before the fix.
+
+**Review.** A tester repeated the race on real servers, and no order was dropped in 78 rounds. In 43 more, a move was called off within 250 ms, and sometimes ordered again. In 20 of them the last call came too late to call a move off, and each time its answer had said "unless it has left already".

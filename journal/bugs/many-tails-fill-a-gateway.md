@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** On such a gateway, a process that falls behind gets a net change sooner.
 
 **Test.** `FallingBehindTest.tailsOfTheUsualSizeAreBoundedInAllToo`, which failed before the fix.
+
+**Review.** A tester repeated both first cases on real servers. The gateway took 462 MB and lived, and so did three servers with both roles, at 316 MB. A recorded load beside such writes broke no promise in 1,849 commits. The restore of 200 shares still killed its gateway, [for another reason](a-restore-fills-its-gateway.md).

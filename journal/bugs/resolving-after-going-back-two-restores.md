@@ -14,3 +14,5 @@ Should its time reach that birth one day, the answer is *nothing written* for as
 **Cost.** A restored cluster no longer tells its caller that a mistyped id is one.
 
 **Test.** `BackupTest.afterGoingBackToAnOlderBackupTheIdsOfTheReplacedClusterHaveExpired`, which failed before the fix.
+
+**Review.** A tester repeated the case on real servers, and the ids of all three earlier clusters resolved as *expired*. A commit under the newest of such ids was refused, and the cluster's own id resolved as committed. The answer 30 days later was not tried.
