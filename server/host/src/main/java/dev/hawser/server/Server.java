@@ -129,7 +129,7 @@ public final class Server {
                 paths,
                 new SlowLeaders(loop::nowMicros, paths));
         heartbeats = new Heartbeats(
-                loop, new Courier(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
+                loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         placer = new Placer(control, courier, chores, settings.balance(), world::threadCpuMicros);
         keepingUp = new KeepingUp(control, courier);

@@ -72,6 +72,8 @@ record ServerMailbox(
             heartbeats.onAskDirectory(from, ask);
         } else if (message instanceof ToServer.DirectoryUpdate update) {
             heartbeats.onUpdate(from, update);
+        } else if (message instanceof ToServer.DirectoryComing) {
+            heartbeats.onDirectoryComing(from);
         } else if (message instanceof ToServer.Decided decided) {
             client.onDecided(from, decided);
         } else if (message instanceof ToServer.Dropped dropped) {

@@ -382,6 +382,20 @@ public final class Paths implements Mesh {
         direct.send(Mailbox.ofServer(via), out.toArray());
     }
 
+    @Override
+    public void sendAhead(Mailbox to, byte[] message) {
+        if (viaByServer.containsKey(to.server())) {
+            send(to, message);
+        } else {
+            direct.sendAhead(to, message);
+        }
+    }
+
+    @Override
+    public boolean isCarrying(Mailbox to) {
+        return direct.isCarrying(to);
+    }
+
     /** Passes a parcel on directly, so none goes round in circles. */
     public void onForward(int from, ToServer.Forward forward) {
         Slice parcel = forward.parcel();

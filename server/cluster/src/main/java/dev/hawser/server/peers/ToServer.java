@@ -98,6 +98,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Says that a large {@code DirectoryUpdate} is on its way, so that no other server is asked for one too. */
+    record DirectoryComing() implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(30);
+        }
+    }
+
     /**
      * Says that the directory's leader has applied a command.
      *
@@ -332,6 +340,7 @@ public sealed interface ToServer extends Message {
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
             case 21 -> new Agreed(in.readLong());
+            case 30 -> new DirectoryComing();
             case 40 -> new OtherHistory(History.read(in));
             case 50 -> Flushed.readFields(in);
             case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));

@@ -59,6 +59,10 @@ final class CheckpointReceiver {
             this.sizeBytes = offer.sizeBytes();
             this.download = download;
         }
+
+        boolean isOf(int leader, Message.Offer offer) {
+            return source == leader && index == offer.last().index() && sizeBytes == offer.sizeBytes();
+        }
     }
 
     CheckpointReceiver(
@@ -73,6 +77,10 @@ final class CheckpointReceiver {
     }
 
     void onOffer(int leader, Message.Offer offer) {
+        if (transfer != null && transfer.isOf(leader, offer)) {
+            // The pieces may be waiting behind those of many other groups.
+            transfer.retries = 0;
+        }
         if (restoring
                 || (transfer != null
                         && transfer.source == leader

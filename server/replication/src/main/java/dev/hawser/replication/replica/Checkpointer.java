@@ -6,6 +6,10 @@ import dev.hawser.replication.checkpoint.StoredCheckpoint;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.raft.HeapLog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,9 @@ final class Checkpointer {
     private final LogPlayer player;
     private final StateMachine machine;
     private final CheckpointFiles files;
+
+    /** What each server has fetched since nothing was last on its way there. */
+    private final Map<Integer, Set<Message.Fetch>> servedByServer = new HashMap<>();
 
     private StoredCheckpoint newest;
     private long appliedBytesAtNewest;
@@ -145,6 +152,14 @@ final class Checkpointer {
             return;
         }
         servingUntilMicros = context.listenedMicros() + SERVING_TIMEOUTS * context.settings.electionTimeoutMicros();
+        Set<Message.Fetch> served = servedByServer.computeIfAbsent(from, unused -> new HashSet<>());
+        if (piecesBeingRead == 0 && !context.isSendingTo(from)) {
+            served.clear();
+        }
+        if (!served.add(fetch)) {
+            // On a narrow link, a second copy would only hold up the next piece.
+            return;
+        }
         piecesBeingRead++;
         Consumer<Message> sender = context.sender(from);
         files.readPiece(
@@ -160,6 +175,7 @@ final class Checkpointer {
         if (checkpoint.index() > newest.index()) {
             newest = checkpoint;
             spoiled = false;
+            servedByServer.clear();
             context.log.release(checkpoint.index(), checkpoint.sizeBytes());
         }
     }

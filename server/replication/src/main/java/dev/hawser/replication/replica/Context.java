@@ -320,6 +320,19 @@ final class Context {
         Credential shown = credential;
         boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
-        return message -> mesh.send(mailbox, new Envelope(term, run, shown, incomplete, message).encode());
+        return message -> {
+            byte[] bytes = new Envelope(term, run, shown, incomplete, message).encode();
+            // Only appends are wasted if they come out of order.
+            if (message instanceof Message.Append) {
+                mesh.send(mailbox, bytes);
+            } else {
+                mesh.sendAhead(mailbox, bytes);
+            }
+        };
+    }
+
+    /** Tells whether a large message is still on its way to the server's replica. */
+    boolean isSendingTo(int server) {
+        return mesh.isCarrying(new Mailbox(server, Mailbox.Kind.RAFT, group));
     }
 }

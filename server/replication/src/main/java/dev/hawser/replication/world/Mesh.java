@@ -7,16 +7,32 @@ import dev.hawser.kernel.runtime.Loop;
  *
  * <p>Delivery is a best effort. A message may be lost, delayed, doubled or overtaken, though each is rare. It is never
  * damaged. The queue towards each mailbox is bounded, and drops what does not fit.
+ *
+ * <p>On a narrow link a large message takes longer than any timeout. So whoever would repeat one first asks {@link #isCarrying}, and
+ * signs of life are sent with {@link #sendAhead}.
  */
 public interface Mesh {
     /** The largest message that {@link #send} carries. */
     int MAX_MESSAGE_BYTES = 96 << 20;
+
+    /** A message of this size is large. It takes a tenth of a second at 2.6 Mbit/s. */
+    int LARGE_MESSAGE_BYTES = 32 << 10;
 
     /** Returns this server's id. */
     int self();
 
     /** Sends a message, which nobody changes afterwards. Any loop may call it. */
     void send(Mailbox to, byte[] message);
+
+    /** Sends a message whose order does not matter. Unless it is large itself, it does not wait behind large ones. */
+    default void sendAhead(Mailbox to, byte[] message) {
+        send(to, message);
+    }
+
+    /** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
+    default boolean isCarrying(Mailbox to) {
+        return false;
+    }
 
     /** Delivers the messages for one of this server's mailboxes on the loop. Until then they are dropped. */
     void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver);

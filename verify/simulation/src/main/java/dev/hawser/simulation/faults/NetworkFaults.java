@@ -23,6 +23,7 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice 
                 this::isolateServer,
                 this::splitServers,
                 this::cutOnePath,
+                this::narrowLink,
                 this::roughWeather,
                 this::silenceGroup,
                 this::loseOneKindOfMessage,
@@ -52,6 +53,14 @@ record NetworkFaults(SimulatedCluster cluster, Crowd crowd, Ambush ambush, Dice 
         String from = ambush.victim(cluster.servers()).host();
         String to = ambush.victim(cluster.servers()).host();
         return sever(from::equals, to::equals, from + " and " + to);
+    }
+
+    private Runnable narrowLink() {
+        SimulatedServer server = ambush.victim(cluster.servers());
+        Direction direction = dice.pick(CUTS);
+        long bytesPerSecond = dice.scaled(2_000, 200_000);
+        note(server.host() + " has " + bytesPerSecond + " bytes a second to the other servers, " + direction);
+        return cluster.meshes().narrow(server.id(), direction, bytesPerSecond);
     }
 
     private Runnable cutOffClient() {

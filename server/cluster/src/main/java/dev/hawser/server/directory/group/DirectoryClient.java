@@ -78,7 +78,7 @@ public final class DirectoryClient {
         long number = loop.random().nextLong();
         pending.put(number, new Pending(command, bytes, loop.nowMicros() + silence.patienceMicros(), answer));
         pendingBytes += bytes;
-        repeat(number);
+        send(number, true);
     }
 
     /** Submits this server's own order, which it has based on its present copy. No copy of it takes effect after a later one on the subject. */
@@ -180,7 +180,7 @@ public final class DirectoryClient {
         }
     }
 
-    private void repeat(long number) {
+    private void send(long number, boolean isFirst) {
         Pending waiting = pending.get(number);
         if (waiting == null) {
             return;
@@ -201,11 +201,15 @@ public final class DirectoryClient {
             // Commands are few, so all replicas get each, and nobody has to know which of them leads.
             var request = new Request(
                     number, directory.history().bookmark(), directory.shares().revision(), waiting.command());
+            long ageMicros = loop.nowMicros() - (waiting.deadlineMicros() - silence.patienceMicros());
             for (int holder : directory.layout().group(Directory.GROUP).holders()) {
-                courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
+                var mailbox = new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP);
+                if (isFirst || !courier.mayBeOnItsWay(mailbox, waiting.bytes(), ageMicros)) {
+                    courier.send(mailbox, request);
+                }
             }
         }
-        loop.schedule(silence.repeatMicros(), () -> repeat(number));
+        loop.schedule(silence.repeatMicros(), () -> send(number, false));
     }
 
     private Answer<Directory> finish(long number) {

@@ -194,7 +194,9 @@ final class InFlight {
             // Repeating what merely waits in a busy leader's queue would add to the load that made it wait.
             long patienceMicros = Math.max(backOffMicros, Math.min(3 * load.usualMicros(), mostMicros));
             long transferMicros = (long) sendings * message.bytes().length() / SLOWEST_BYTES_PER_MICRO;
-            if (awaited && nowMicros - sentAtMicros >= patienceMicros + transferMicros) {
+            if (awaited
+                    && nowMicros - sentAtMicros >= patienceMicros + transferMicros
+                    && !routes.mayBeOnItsWay(group, message.bytes().length(), nowMicros - sentAtMicros)) {
                 repeatMicros = Math.min(2 * repeatMicros, mostMicros);
                 send(routes, nowMicros);
             }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.meters.Meters;
@@ -66,6 +67,13 @@ public final class Routes {
 
     public void send(int group, Message message) {
         paths.sendToLeader(courier, group, message);
+    }
+
+    /** See {@link Courier#mayBeOnItsWay}. */
+    public boolean mayBeOnItsWay(int group, int bytes, long sentMicrosAgo) {
+        Paths.Leader leader = paths.leaderOf(group);
+        return leader != null
+                && courier.mayBeOnItsWay(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), bytes, sentMicrosAgo);
     }
 
     /** Has the quiet ones among the groups close the time, which must be a server's and never a process's. */

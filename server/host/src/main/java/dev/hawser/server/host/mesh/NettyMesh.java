@@ -49,6 +49,7 @@ public final class NettyMesh implements Mesh {
     private final MeshCounters counters = new MeshCounters();
     private final Map<Loop, Sender> senders = new ConcurrentHashMap<>();
     private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
+    private final Map<Mailbox, Integer> carriedByMailbox = new ConcurrentHashMap<>();
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
     private final SpareConnections spareConnections = new SpareConnections(this);
     private volatile long clusterId;
@@ -84,6 +85,28 @@ public final class NettyMesh implements Mesh {
 
     @Override
     public void send(Mailbox to, byte[] message) {
+        send(to, message, false);
+    }
+
+    @Override
+    public void sendAhead(Mailbox to, byte[] message) {
+        send(to, message, true);
+    }
+
+    @Override
+    public boolean isCarrying(Mailbox to) {
+        return carriedByMailbox.containsKey(to);
+    }
+
+    /** Changes the number of large messages that are on their way to a mailbox. */
+    void countCarried(int server, int tag, int change) {
+        carriedByMailbox.merge(
+                new Mailbox(server, Tags.kindOf(tag), Tags.numberOf(tag)),
+                change,
+                (count, more) -> count + more == 0 ? null : count + more);
+    }
+
+    private void send(Mailbox to, byte[] message, boolean ahead) {
         invariant(message.length <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", message.length, MAX_MESSAGE_BYTES);
         int tag = Tags.of(to.kind(), to.number());
         if (to.server() == self) {
@@ -95,10 +118,12 @@ public final class NettyMesh implements Mesh {
         }
         NettyLoop current = NettyLoop.current();
         Sender sender = current == null ? null : senders.get(current);
-        if (sender != null) {
-            sender.send(to.server(), tag, message);
+        if (sender == null) {
+            sendFromFirstLoop(to, message, ahead);
+        } else if (ahead) {
+            sender.outboundTo(to.server(), tag).sendAhead(tag, message);
         } else {
-            sendFromFirstLoop(to, message);
+            sender.send(to.server(), tag, message);
         }
     }
 
@@ -107,7 +132,7 @@ public final class NettyMesh implements Mesh {
     }
 
     /** Serves a thread that has no sockets of its own, such as one that waits for the disk. */
-    private void sendFromFirstLoop(Mailbox to, byte[] message) {
+    private void sendFromFirstLoop(Mailbox to, byte[] message, boolean ahead) {
         if (bytesFromOtherThreads.addAndGet(message.length) > MAX_QUEUED_BYTES) {
             bytesFromOtherThreads.addAndGet(-message.length);
             counters.dropped().increment();
@@ -115,7 +140,7 @@ public final class NettyMesh implements Mesh {
         }
         loops.get(0).execute(() -> {
             bytesFromOtherThreads.addAndGet(-message.length);
-            send(to, message);
+            send(to, message, ahead);
         });
     }
 

@@ -21,9 +21,13 @@ final class Sender {
     }
 
     void send(int server, int tag, byte[] message) {
+        outboundTo(server, tag).send(tag, message);
+    }
+
+    Outbound outboundTo(int server, int tag) {
         int route = Tags.routeOf(tag);
         Outbound known = byMailboxTag.get(new Place(server, route));
-        (known != null ? known : redirect(server, route, 0)).send(tag, message);
+        return known != null ? known : redirect(server, route, 0);
     }
 
     /** Makes sure of a connection to each of a server's loops that one of the mailboxes is on. */

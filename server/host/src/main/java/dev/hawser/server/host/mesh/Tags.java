@@ -23,6 +23,9 @@ final class Tags {
     /** An empty message, which only makes sure that its connection works. */
     static final int KEEP_OPEN = -6;
 
+    /** An empty message that follows each large one, and that the receiver sends back. */
+    static final int RECEIPT = -7;
+
     private static final int NUMBER_BITS = 24;
 
     private Tags() {}
@@ -42,6 +45,10 @@ final class Tags {
     static int of(Mailbox.Kind kind, int number) {
         invariant(number >>> NUMBER_BITS == 0, "mailbox number %s is beyond %s bits", number, NUMBER_BITS);
         return kind.ordinal() << NUMBER_BITS | number;
+    }
+
+    static int numberOf(int tag) {
+        return tag & ((1 << NUMBER_BITS) - 1);
     }
 
     static Mailbox.Kind kindOf(int tag) {

@@ -155,6 +155,50 @@ class NettyMeshTest {
     }
 
     @Test
+    void aLargeMessageIsCarriedUntilItHasArrived() throws Exception {
+        open(two, 0);
+        var busy = new CompletableFuture<Void>();
+        two.loops.get(0).execute(busy::join);
+
+        CompletableFuture.runAsync(
+                        () -> one.mesh.send(group(2, 0), new byte[Mesh.LARGE_MESSAGE_BYTES]), one.loops.get(0))
+                .join();
+        List<Boolean> carrying = List.of(one.mesh.isCarrying(group(2, 0)), one.mesh.isCarrying(group(2, 1)));
+        busy.complete(null);
+
+        assertThat(carrying).containsExactly(true, false);
+        delivered.take();
+        awaitEndOfCarrying();
+    }
+
+    @Test
+    void aSmallMessageGoesAheadOfALargeOneThatIsStuckAndThatOneIsGivenUpWithItsConnection() throws Exception {
+        open(two, 0);
+        try (var narrow = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            one.mesh.locate(2, "127.0.0.1:" + narrow.getLocalPort());
+            one.mesh.send(group(2, 0), new byte[1]);
+            try (Socket stuck = narrow.accept()) {
+                one.mesh.locate(2, two.address());
+                one.mesh.send(group(2, 0), new byte[Mesh.LARGE_MESSAGE_BYTES]);
+
+                do {
+                    one.mesh.sendAhead(group(2, 0), new byte[1]);
+                } while (delivered.poll(50, TimeUnit.MILLISECONDS) == null);
+
+                assertThat(one.mesh.isCarrying(group(2, 0))).isTrue();
+                write(stuck, new Greeting(Greeting.VERSION, 0, 2, 7, 1, 0, two.address()));
+                awaitEndOfCarrying();
+            }
+        }
+    }
+
+    private void awaitEndOfCarrying() throws InterruptedException {
+        while (one.mesh.isCarrying(group(2, 0))) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
     void aServerThatIsBusyForSecondsCanStillBeConnectedTo() throws Exception {
         open(two, 0);
         var busy = new CompletableFuture<Void>().completeOnTimeout(null, 2, TimeUnit.SECONDS);

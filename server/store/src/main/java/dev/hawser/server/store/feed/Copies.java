@@ -79,6 +79,7 @@ public final class Copies {
             long index = state.index();
             open(
                     ask.copy(),
+                    new Mailbox(server, Mailbox.Kind.HUB, 0),
                     copyForHub(ask.share()),
                     0,
                     (number, last, data) -> context.sendToHub(
@@ -103,7 +104,7 @@ public final class Copies {
         if (pass != null) {
             var cutAt = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
             var target = new Mailbox(server, Mailbox.Kind.GROUP, ask.target());
-            open(ask.pass(), pass.copy(), pass.since(), (number, last, data) -> {
+            open(ask.pass(), target, pass.copy(), pass.since(), (number, last, data) -> {
                 var piece = new SharePiece(
                         ask.share(),
                         ask.move(),
@@ -126,9 +127,9 @@ public final class Copies {
         return !chunks.hasNext();
     }
 
-    private void open(long id, ShareCopy copy, long since, Receiver receiver) {
+    private void open(long id, Mailbox to, ShareCopy copy, long since, Receiver receiver) {
         if (open.size() < MAX_OPEN) {
-            open.put(id, new OpenCopy(id, chunksOf(copy, since), receiver));
+            open.put(id, new OpenCopy(id, to, chunksOf(copy, since), receiver));
         }
     }
 
@@ -142,7 +143,10 @@ public final class Copies {
             return;
         }
         copy.askedAtMicros = context.nowMicros();
-        if (chunk == copy.latestNumber || chunk == copy.latestNumber + 1) {
+        boolean isLost = chunk == copy.latestNumber
+                && !context.courier()
+                        .mayBeOnItsWay(copy.to, copy.latest.length, context.nowMicros() - copy.sentAtMicros);
+        if (isLost || chunk == copy.latestNumber + 1) {
             copy.askedNumber = Math.max(copy.askedNumber, chunk);
             asked.add(copy);
             if (next == null) {
@@ -183,6 +187,7 @@ public final class Copies {
         }
         boolean last = !copy.chunks.hasNext();
         copy.receiver.send(copy.latestNumber, last, copy.latest);
+        copy.sentAtMicros = context.nowMicros();
         if (last) {
             open.remove(copy.id);
         }
@@ -195,15 +200,18 @@ public final class Copies {
 
     private static final class OpenCopy {
         final long id;
+        final Mailbox to;
         final Receiver receiver;
         final Iterator<byte[]> chunks;
         byte[] latest = new byte[0];
         int latestNumber = -1;
         int askedNumber;
         long askedAtMicros;
+        long sentAtMicros;
 
-        OpenCopy(long id, Iterator<byte[]> chunks, Receiver receiver) {
+        OpenCopy(long id, Mailbox to, Iterator<byte[]> chunks, Receiver receiver) {
             this.id = id;
+            this.to = to;
             this.receiver = receiver;
             this.chunks = chunks;
         }
