@@ -25,7 +25,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation's `Intruder` | It sends no opens on a shortcut, which the gateway now takes for malformed. | It no longer tries that message, so `AccessTest.aShortcutThatOpensAShareIsClosed` now does. It sends more kinds of others than before. |
 | `long-transactions.test.ts`, a body of over 10 s | It was an expected failure. The body now says that it is long, and a second connection that is silent for as long must commit once. | It demands less: a body that says nothing still costs the session. No gateway can tell it from a dead process, and the wire format promises to drop those. |
 | `RecoveryUnderLoadTest.votesAreNotChasedWhileAllOfThemAreSlow`, for [time rounds](bugs/views-against-real-time.md) | Eight writers must make over 34 commits in 2 s, and not 40. They make 39. The old limit allowed a call 400 ms, and the round before its attempt adds two hops of 30 ms. The limit on chases is as it was. | The old floor was the pace of a protocol with one round trip less, which is the fix's recorded cost. The new pace is as strict: it leaves 11% of slack, where the old left 14%. But over 2 s it failed in 2 of 100 shifted starts (33 to 42 commits). It is now taken over 10 s, at the same rate (186 to 201 commits, against 173). Chases are still limited over the first 2 s, and now also over all 10. With a fixed patience the test fails, with 153 chases against 4. A further reader, by reading: the limit on chases, which is its subject, is stricter. The floor is looser, at 17.3 commits a second for 20, and over 10 s it would miss a short stall. The old floor was not wrong for the old protocol, and the new one gives up only the 60 ms that the fix costs. |
-| `OrderOfTimesTest.aGroupThatOutlivesMostStoresWaitsForThemOnlyOnce`, for [sides](bugs/views-against-real-time.md) | Twenty calls had 1.2 s, of which the first waited for 1 s. The first now has 1.6 s, as the lane warns for a second once it knows its side. The other nineteen have the remaining 0.2 s. | Not yet read by a second person. It is looser by the fix's cost, and still fails if any later call waits. |
+| `OrderOfTimesTest.aGroupThatOutlivesMostStoresWaitsForThemOnlyOnce`, for [sides](bugs/views-against-real-time.md) | Twenty calls had 1.2 s, of which the first waited for 1 s. The first now has 1.6 s, as the lane warns for a second once it knows its side. The other nineteen have the remaining 0.2 s. | Looser for the first call, by at least 0.4 s, and the old limit was not wrong: this is the fix's cost, which its page records. As strict for the other nineteen, which had about 0.2 s before too, so a second wait for the lost stores still fails it. A second person read it, and on real servers saw the first call take 1.7 to 2.3 s, and no call fail. |
 | `BoundedMemoryTest`, steady overwrites | It was given a pause of 50 ms between bursts. Without that, history overshot its heap of 256 KB within the heartbeats' delay, and the story then demanded that an admin's delete be taken, which was [the bug](bugs/ledgers-are-not-counted.md). | Not as strict, so a second person took the pause out again. The old demand for a delete was wrong at 112% of a heap, but the pause also hid that no id could be resolved there, which is now mended. The unpaced load runs twice: on the old heap with every old check but the delete, and on one of 4 MB with all of them, and with history below two thirds. The overshoot is about 135 KB of outcomes, so it matters only on a heap far below any real one. A third person, by reading the final form: it is looser in one point, and rightly. On the old heap nothing is demanded of the delete, as deletes that are always taken leave history without a bound. The load, the 500 bursts and all other checks there are the old ones, and the run on 4 MB is stricter. No form of this story has bounded the overshoot on the old heap. |
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. | That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. | Sound, by a second person's reading. They still forbid an expired id. They no longer demand that an id can be had after a long pause, which is the fix's recorded cost. |

@@ -73,9 +73,24 @@ Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lo
 - *A store that could not save its time* answered no rounds, and yet was ready and reported nothing. With one store, that would stop all commits. It now reports a failed disk.
 
 The reviewer agrees that the **times** across a total cut can be given up. A side that hears nothing acts the same whatever the other has done, and the same holds for a lost disk or a removal there. Where every group has a replica on every store, such a side has no healthy group anyway.
-That argument does not cover views. Sides came after this review, in answer to it, and nobody else has tried to break them yet. The deletion of a share is no commit, and has no place in this order.
+That argument does not cover views. Sides came after this review, in answer to it. The deletion of a share is no commit, and has no place in this order.
 
 **Seed 1035004087** failed at `6cc8859c`. Two of five stores were cut off with two groups, and their clocks ran 0.37 s ahead. A call there that only read got a time above that of a later write on the other side, which is the case of R above.
 The oracle did not excuse it, because the call had had no round at all: its lane took a time for told that it had told only to a minority. That was a fault of its own, since it also held once the lane had stopped going on alone. Only a majority now makes a time told. The oracle is unchanged.
+
+**Review.** A tester read the sides' code, and ran it on real processes with five or six stores, two or four groups, and a network namespace for each. No view was wrong.
+
+- Two storms of 70 s had splits, cuts that work one way and leaps of clocks, and one had moves. Of 8,198 commits, 551 got a time out of order, and no view showed it. The code before sides passed such a storm too, so this shows that sides do no harm there, but not that they help.
+- Half of the stores or more were cut off either way, frozen, or had their disks hang. Then clocks leapt, and the gateway paused and restarted. All 1,180 calls on a healthy share committed, the slowest in 2.3 s, and shares reopened at once.
+
+Three faults showed, each in two runs of two, and not without its trigger. All had six stores, with a group on either half.
+
+1. *It takes no faulty clock to put times out of order.* Cluster time stands still on a side while all its servers are down. After a restart of 5 s in a split, the directory's half was over 7 s behind. It takes no partition either, if one half is down for 30 s and returns when the other has just gone down. A process that had run on was then refused the healthy share for about 20 s, until that half's time had reached its view.
+2. *One badly connected gateway stops the views at the healthy ones.* It reached one store, which reached only its own half. After its calls had ended it still warned of its side, and views with both groups stood still at the other half's gateways until the cut ended. The code before sides did not stall.
+3. *A gateway that reaches a leader by relay, but not the majority of any group, confirms no write and keeps its processes.* Every write ended unknown after 10 s. The code before sides served them.
+
+The argument about times is valid, but it shows only that promises 10, 35 and 43 cannot all hold. Its first premise is a promise of the guide, and the other two are fixed ones. A lane that waited for a majority would keep those, and would stop all commits while half of the stores are away.
+So the wrong times are a choice for availability, and not beyond cure. The argument's last sentence is wrong by the first fault. Nor does it cover that fault, which saving the time of day beside the cluster time could narrow.
+Links with long delays, lost disks in a cut and the case of `resolve` were not run.
 
 **For users.** In a partition that leaves working groups on both sides, commits on different sides are ordered by the servers' clocks: if those drift apart or leap, a later commit can get the earlier time, which views hide unless the cluster is split three ways and the earlier commit was learned of by `resolve`.
