@@ -1,7 +1,7 @@
 import { MappingError } from '../errors.js';
 import { matches, patched } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
-import { diff, type Entry, scan } from '../kernel/tree.js';
+import { type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
@@ -16,7 +16,7 @@ import {
   withoutPlainValue,
 } from '../values/objects.js';
 import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
-import type { ShareReader } from '../view/share-copy.js';
+import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 
@@ -54,15 +54,20 @@ export abstract class SharedCollection {
     this.range = withPrefix(this.prefix);
   }
 
+  /** Tells whether the changes touch this collection, if only in that some of it goes into doubt or comes out of it. */
   changedIn(changes: Changes): boolean {
-    return !this.changed(changes).next().done;
+    const doubted = this.#copyAfter(changes)?.spansDoubtedDifferently(copyBefore(changes, this.share), this.range);
+    return Boolean(doubted?.length) || !this.changed(changes).next().done;
+  }
+
+  protected *changed(changes: Changes): Generator<Key> {
+    yield* this.#copyAfter(changes)?.keysChangedSince(copyBefore(changes, this.share), this.range) ?? [];
   }
 
   /** Closing a share deletes nothing, so one that is no longer open, or unavailable, has no changes. */
-  protected *changed(changes: Changes): Generator<Key> {
+  #copyAfter(changes: Changes): ShareCopy | undefined {
     const copy = changes.after.copies.get(this.share);
-    if (copy?.identity.generation === this.identity.generation)
-      yield* diff(copyBefore(changes, this.share)?.tree, copy.tree, this.range);
+    return copy?.identity.generation === this.identity.generation ? copy : undefined;
   }
 
   protected reader(context: ReadContext): ShareReader {

@@ -12,11 +12,19 @@ import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
 import { ShareIdentity } from '../view/share-identity.js';
 
-/** What happened to one entry of a map. A value is undefined where there was no entry. */
+/**
+ * What happened to one entry of a map. A value is undefined where there was no entry, and where the entry is in doubt, as its last value
+ * may have moved on. So an entry looks deleted when a doubt begins, and added when that ends, and the two marks tell these cases from real
+ * ones. Both values are undefined if an empty key goes into doubt, or a doubt leaves its key empty.
+ */
 export interface EntryChange<K, V> {
   readonly key: K;
   readonly before: V | undefined;
   readonly after: V | undefined;
+  /** Set if the entry has come out of doubt, with a new value, its old one or none. */
+  readonly wasInDoubt?: true;
+  /** Set if the entry has gone into doubt, so that it may or may not have changed. */
+  readonly isInDoubt?: true;
 }
 
 /** An ordered map, with one object for each entry. Transactions conflict only over the keys and ranges that they read. */
@@ -119,7 +127,7 @@ export class SharedMap<K, V> extends SharedCollection {
     return new Index(source, attribute);
   }
 
-  /** Returns the keys that were added, changed or deleted. */
+  /** Returns the keys that were added, changed or deleted, or went into doubt or came out of it. Reading one may throw `InDoubtError`. */
   changedKeys(changes: Changes): K[] {
     return Array.from(this.changed(changes), (key) => this.#decode(key));
   }
@@ -127,14 +135,19 @@ export class SharedMap<K, V> extends SharedCollection {
   /** Returns the old and the new value of each entry that differs, in key order. */
   changes(changes: Changes): EntryChange<K, V>[] {
     const valueIn = (copy: ShareCopy | undefined, key: Key) => {
-      const object = get(copy?.tree, key);
+      const object = copy?.isInDoubt(key) ? undefined : get(copy?.tree, key);
       return object && this.decode<V>({ key, object });
     };
-    return Array.from(this.changed(changes), (key) => ({
-      key: this.#decode(key),
-      before: valueIn(copyBefore(changes, this.share), key),
-      after: valueIn(changes.after.copies.get(this.share), key),
-    }));
+    const [old, now] = [copyBefore(changes, this.share), changes.after.copies.get(this.share)];
+    return [...this.changed(changes)]
+      .filter((key) => !(old?.isInDoubt(key) && now?.isInDoubt(key)))
+      .map((key) => ({
+        key: this.#decode(key),
+        before: valueIn(old, key),
+        after: valueIn(now, key),
+        ...(old?.isInDoubt(key) && { wasInDoubt: true }),
+        ...(now?.isInDoubt(key) && { isInDoubt: true }),
+      }));
   }
 
   /**

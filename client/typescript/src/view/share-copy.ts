@@ -1,8 +1,8 @@
 import { InDoubtError } from '../errors.js';
 import { readFields } from '../kernel/fields.js';
-import { firstInBoth, type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
+import { contains, firstInBoth, type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
-import { type Entry, get, scan, type Tree } from '../kernel/tree.js';
+import { diff, type Entry, get, scan, type Tree } from '../kernel/tree.js';
 import type { Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { readSpan } from '../wire/attempt.js';
@@ -13,6 +13,8 @@ const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };
 
 /** Says that some keys cannot be read, because a commit that writes them has long been undecided. */
 interface Doubt {
+  /** Where it is stored. Each attempt of a transaction has its own key. */
+  readonly key: Key;
   readonly id: TransactionId;
   readonly spans: readonly Span[];
   /** The shares in other groups that the commit writes, and may reach before this one. */
@@ -49,6 +51,7 @@ export abstract class ShareReader {
 /** One share at one time. It never changes. */
 export class ShareCopy extends ShareReader {
   readonly doubts: readonly Doubt[];
+  #doubtful: { keys: Set<Key>; ranges: KeyRange[] } | undefined;
 
   constructor(
     readonly id: number,
@@ -77,6 +80,38 @@ export class ShareCopy extends ShareReader {
     return undefined;
   }
 
+  /** Is quick even if a commit in doubt writes very many keys. */
+  isInDoubt(key: Key): boolean {
+    if (this.doubts.length === 0) return false;
+    if (!this.#doubtful) {
+      const spans = this.doubts.flatMap((doubt) => doubt.spans);
+      const keys = new Set(spans.filter((span) => typeof span === 'string'));
+      this.#doubtful = { keys, ranges: spans.filter((span) => typeof span !== 'string') };
+    }
+    return this.#doubtful.keys.has(key) || this.#doubtful.ranges.some((range) => contains(range, key));
+  }
+
+  /** Returns the spans that touch the range, of the doubts that have begun or ended since an earlier copy. */
+  spansDoubtedDifferently(earlier: ShareCopy | undefined, range: KeyRange): Span[] {
+    const only = (these: readonly Doubt[], others: readonly Doubt[]) =>
+      these.filter(({ key }) => !others.some((other) => other.key === key));
+    const old = earlier?.doubts ?? [];
+    return [...only(old, this.doubts), ...only(this.doubts, old)]
+      .flatMap((doubt) => doubt.spans)
+      .filter((span) => firstInBoth(span, range) !== undefined);
+  }
+
+  /** Returns, in order, the keys of the range that differ from an earlier copy, if only in being in doubt. */
+  keysChangedSince(earlier: ShareCopy | undefined, range: KeyRange): Iterable<Key> {
+    const written = diff(earlier?.tree, this.tree, range);
+    const spans = this.spansDoubtedDifferently(earlier, range);
+    if (spans.length === 0) return written;
+    const doubted = spans
+      .flatMap((span) => (typeof span === 'string' ? [span] : scan(this.tree, span).map(({ key }) => key)))
+      .filter((key) => contains(range, key) && this.isInDoubt(key) !== (earlier?.isInDoubt(key) ?? false));
+    return [...new Set([...written, ...doubted])].sort();
+  }
+
   writesTo(): readonly Write[] {
     return [];
   }
@@ -87,9 +122,9 @@ export class ShareCopy extends ShareReader {
   }
 }
 
-function readDoubt({ object }: Entry): Doubt {
+function readDoubt({ key, object }: Entry): Doubt {
   const field = readFields(object).get('doubt');
   if (!field) throw new MalformedError('a doubt lacks its field');
   const input = new Reader(field);
-  return { id: readId(input), spans: input.list(readSpan), otherShares: input.list((share) => share.varint()) };
+  return { key, id: readId(input), spans: input.list(readSpan), otherShares: input.list((share) => share.varint()) };
 }

@@ -10,7 +10,8 @@ import java.util.List;
 public interface Changes extends ChangeSet {
     /**
      * Returns whether these are merged changes, which {@link #commits} does not account for: on the first call, when a
-     * share was opened or is available again, or after the watcher or its process fell behind.
+     * share was opened or is available again, after the watcher or its process fell behind, when objects go
+     * {@linkplain EntryChange into doubt}, and when some come out of it that no commit has written, as after an abort.
      */
     boolean isCatchUp();
 
@@ -26,6 +27,6 @@ public interface Changes extends ChangeSet {
      */
     List<String> deletedShares();
 
-    /** Returns whole commits in their serial order: all of them, or none if this is a catch-up. */
+    /** Returns whole commits in their serial order, apart from {@linkplain Commit#isLate late} ones: all of them, or none if this is a catch-up. */
     List<Commit> commits();
 }

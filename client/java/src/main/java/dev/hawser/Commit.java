@@ -15,8 +15,9 @@ public interface Commit extends ChangeSet {
     long visibleFrom();
 
     /**
-     * Tells whether an outage held it in doubt while snapshots moved on. Those snapshots could not read the objects that
-     * it writes, and nothing else could commit on them, so it is late only in relation to unrelated commits.
+     * Tells whether an outage held it in doubt while snapshots moved on. Commits that followed from it, through a share that
+     * is not open or was unavailable, may so have come before it. Those snapshots could not read the objects that it writes, and
+     * watchers had been told that these were {@linkplain EntryChange#isInDoubt in doubt}.
      */
     default boolean isLate() {
         return visibleFrom() > time();

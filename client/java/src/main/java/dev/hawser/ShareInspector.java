@@ -15,14 +15,20 @@ public interface ShareInspector {
     @Nullable
     Item item(ReadContext context, String collection, String key);
 
-    /** Returns the objects of this share that the changes touched, as they are in the context. */
+    /** Returns the objects of this share that the changes touched, as they are in the context. Those in doubt are marked. */
     List<Item> changedItems(ReadContext context, ChangeSet changes);
 
     /**
      * One stored object.
      *
      * @param key its key as text, which is empty for a counter and for the order of a list
-     * @param json its value, or null if it has been deleted
+     * @param json its value, or null if it has been deleted or is in doubt
+     * @param isInDoubt whether it {@linkplain InDoubtException cannot be read} for now, which only {@link #changedItems} reports
      */
-    record Item(String collection, String key, @Nullable String json) {}
+    record Item(String collection, String key, @Nullable String json, boolean isInDoubt) {
+        /** Makes an item that is not in doubt. */
+        public Item(String collection, String key, @Nullable String json) {
+            this(collection, key, json, false);
+        }
+    }
 }

@@ -12,6 +12,6 @@ public interface SharedCollection {
     /** Returns the collection's name. */
     String name();
 
-    /** Returns whether the changes touch this collection. */
+    /** Returns whether the changes touch this collection, if only in that some of it goes into doubt or comes out of it. */
     boolean changedIn(ChangeSet changes);
 }

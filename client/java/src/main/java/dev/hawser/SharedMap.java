@@ -102,12 +102,16 @@ public interface SharedMap<K, V> extends SharedCollection {
      */
     <A> Index<A, K, V> index(Function<? super V, ? extends @Nullable A> attribute);
 
-    /** Returns the keys that the changes wrote or deleted, in order and each once. */
+    /**
+     * Returns the keys that the changes wrote or deleted, and those that went into doubt or came out of it, in order and each
+     * once. Reading one may so throw {@link InDoubtException}, which {@link #changes} never does.
+     */
     List<K> changedKeys(ChangeSet changes);
 
     /**
      * Returns the old and the new value of each entry that differs, in key order. For a watcher's {@link Changes} these
      * are the values in its last snapshot and in this one. For a {@link Commit} they are those just before and after it.
+     * An entry that is in doubt has no value, and is {@linkplain EntryChange marked}.
      */
     List<EntryChange<K, V>> changes(ChangeSet changes);
 

@@ -19,6 +19,9 @@ public interface SharedSet<E> extends SharedCollection {
     /** Counts the elements, which reads all of them. */
     int size(ReadContext context);
 
-    /** Returns the elements that the changes added or removed, in order and each once. */
+    /**
+     * Returns the elements that the changes added or removed, and those that went into doubt or came out of it, in order and
+     * each once. Asking for one may so throw {@link InDoubtException}.
+     */
     List<E> changedElements(ChangeSet changes);
 }

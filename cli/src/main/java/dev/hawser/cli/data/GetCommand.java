@@ -65,6 +65,10 @@ public final class GetCommand extends PrintingCommand {
     }
 
     static String toLine(Item item) {
-        return item.collection() + '\t' + item.key() + '\t' + Objects.toString(item.json(), "deleted");
+        return item.collection()
+                + '\t'
+                + item.key()
+                + '\t'
+                + Objects.toString(item.json(), item.isInDoubt() ? "in doubt" : "deleted");
     }
 }

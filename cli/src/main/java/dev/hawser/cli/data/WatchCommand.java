@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
         name = "watch",
         header = "Print the objects of some shares as they change, until interrupted or all are deleted.",
         description = "Each line has the cluster time, share, collection, key and JSON, with tabs between. Lines with"
-                + " one time are one snapshot's changes: whole commits, merged if they came close together.")
+                + " one time are one snapshot's changes: whole commits, merged if they came close together."
+                + " In place of JSON a line may say 'deleted', or 'in doubt' while an outage hides the object.")
 public final class WatchCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();

@@ -102,8 +102,9 @@ class WatchersTest extends ClientStory {
         gateway.send(
                 entry(YARD, 101, move, doubt(move, "slot")), entry(YARD, 102, aborted, doubt(aborted, "b")), end(102));
         runWatcher();
-        gateway.send(
-                entry(BERTH, 103, move, put("slot", "full")), entry(YARD, 104, aborted, settle(aborted)), end(104));
+        gateway.send(entry(YARD, 103, aborted, settle(aborted)), end(103));
+        runWatcher();
+        gateway.send(entry(BERTH, 104, move, put("slot", "full")), end(104));
         runWatcher();
         gateway.send(entry(YARD, 105, move, settle(move), put("slot", "empty")), end(105));
         runWatcher();

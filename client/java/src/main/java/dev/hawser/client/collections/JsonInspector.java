@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.ChangeSet;
+import dev.hawser.InDoubtException;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
 import dev.hawser.client.copy.Pages;
@@ -22,6 +23,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -93,14 +95,26 @@ public final class JsonInspector implements ShareInspector {
                 continue;
             }
             if (collection.entries().contains(key)) {
-                items.add(read(reader, collection, key));
+                items.add(orInDoubt(collection, key, () -> read(reader, collection, key)));
             } else if (reordered.add(collection.name())) {
-                String order =
-                        idsOf(reader, collection).stream().map(Json::quote).collect(Collectors.joining(",", "[", "]"));
-                items.add(new Item(collection.name(), "", order));
+                items.add(orInDoubt(collection, key, () -> orderOf(reader, collection)));
             }
         }
         return List.copyOf(items);
+    }
+
+    /** A watcher is told of its changes only once, so one doubt must not cost it the rest. */
+    private static Item orInDoubt(CollectionKey collection, Key key, Supplier<Item> reading) {
+        try {
+            return reading.get();
+        } catch (InDoubtException inDoubt) {
+            return new Item(collection.name(), collection.textOf(key), null, true);
+        }
+    }
+
+    private static Item orderOf(ShareReader reader, CollectionKey list) {
+        String order = idsOf(reader, list).stream().map(Json::quote).collect(Collectors.joining(",", "[", "]"));
+        return new Item(list.name(), "", order);
     }
 
     private static List<String> idsOf(ShareReader reader, CollectionKey list) {

@@ -145,7 +145,9 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
                 .map(difference -> new EntryChange<K, V>(
                         keyAt(difference.key()),
                         decodeIfPresent(difference.key(), difference.before()),
-                        decodeIfPresent(difference.key(), difference.after())))
+                        decodeIfPresent(difference.key(), difference.after()),
+                        difference.wasInDoubt(),
+                        difference.isInDoubt()))
                 .toList();
     }
 

@@ -6,7 +6,6 @@ import dev.hawser.ShareNotOpenException;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,11 +43,22 @@ public final class Raw {
     public static Set<Key> changedKeys(ChangeSet changes, ShareIdentity share, KeyRange range) {
         Set<Key> keys = new TreeSet<>();
         RawChanges raw = inside(changes, RawChanges.class);
-        if (raw.after().holds(share.name())
-                && raw.after().reader(share.name()).base().generation() == share.generation()) {
+        if (isAbout(raw, share)) {
             raw.forEachKey(share.name(), range, keys::add);
         }
         return keys;
+    }
+
+    /** Tells whether anything in a range of a share has changed, or has gone into doubt or come out of it. */
+    public static boolean touches(ChangeSet changes, ShareIdentity share, KeyRange range) {
+        RawChanges raw = inside(changes, RawChanges.class);
+        return !changedKeys(changes, share, range).isEmpty()
+                || (isAbout(raw, share) && raw.changesDoubts(share.name(), range));
+    }
+
+    private static boolean isAbout(RawChanges raw, ShareIdentity share) {
+        return raw.after().holds(share.name())
+                && raw.after().reader(share.name()).base().generation() == share.generation();
     }
 
     /** Returns the objects that differ in a range of a share, in key order. */
@@ -56,7 +66,7 @@ public final class Raw {
         RawChanges raw = inside(changes, RawChanges.class);
         return changedKeys(changes, share, range).stream()
                 .map(key -> raw.differenceAt(share.name(), key))
-                .filter(difference -> !Arrays.equals(difference.before(), difference.after()))
+                .filter(difference -> !difference.isEmpty())
                 .toList();
     }
 

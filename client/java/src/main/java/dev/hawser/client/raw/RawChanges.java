@@ -13,6 +13,11 @@ public interface RawChanges extends ChangeSet {
     /** Visits the changed keys that lie in a range of a share, in any order and perhaps more than once. */
     void forEachKey(String share, KeyRange range, Consumer<Key> visitor);
 
+    /** Tells whether a doubt begins or ends in the range with no commit to show for it, which happens only in a catch-up. */
+    default boolean changesDoubts(String share, KeyRange range) {
+        return false;
+    }
+
     /** Returns the objects before and after the changes, for a key that {@link #forEachKey} has visited. */
     Difference differenceAt(String share, Key key);
 }

@@ -21,6 +21,9 @@ public final class ShareCopy implements ShareReader {
     private final Contents objects;
     private final List<Doubt> doubts;
 
+    /** Made when it is first needed. Threads may race on this, which only repeats the work. */
+    private @Nullable DoubtfulKeys doubtfulKeys;
+
     /** Takes the objects, and the doubts that are among them. */
     public ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts) {
         this.name = name;
@@ -43,6 +46,15 @@ public final class ShareCopy implements ShareReader {
 
     public List<Doubt> doubts() {
         return doubts;
+    }
+
+    public DoubtfulKeys doubtfulKeys() {
+        DoubtfulKeys known = doubts.isEmpty() ? DoubtfulKeys.NONE : doubtfulKeys;
+        if (known == null) {
+            known = new DoubtfulKeys(doubts);
+            doubtfulKeys = known;
+        }
+        return known;
     }
 
     public String name() {

@@ -82,6 +82,11 @@ final class LiveShare {
         return staging;
     }
 
+    /** Tells whether an entry of the frame under way begins or ends a doubt. */
+    boolean hasStagedDoubts() {
+        return stagedDoubts;
+    }
+
     /** Has the frame's changes go to these objects, in place of the copy's. */
     void stageFrom(Pages pages) {
         editor = new ContentsEditor(pages, seed, helper);

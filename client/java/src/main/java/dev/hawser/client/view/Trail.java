@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * The log entries that lead from one view to a later one, still encoded. It is broken when part of the way came as a
- * net change or a fresh copy, or when it would grow past its limit.
+ * net change or a fresh copy, when its commits do not explain what {@linkplain DoubtsOnTrail doubts} do on the way, or when it would grow past its limit.
  */
 public final class Trail {
     private static final int MAX_BYTES = 8 << 20;

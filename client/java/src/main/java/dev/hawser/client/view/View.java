@@ -6,7 +6,6 @@ import dev.hawser.ShareUnavailableException;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import java.time.Duration;
@@ -159,12 +158,6 @@ public final class View implements RawSnapshot {
     public @Nullable ShareCopy find(String share) {
         int slot = slotOf(share);
         return slot < 0 ? null : copies[slot];
-    }
-
-    /** Returns the object that the last commit shown has left at a key, even if a later one is in doubt. */
-    public byte @Nullable [] peek(String share, Key key) {
-        ShareCopy copy = find(share);
-        return copy == null ? null : copy.contents().get(key);
     }
 
     /** Returns the handle of a share that this view holds. */

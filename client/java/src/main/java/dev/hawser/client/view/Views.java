@@ -67,6 +67,7 @@ public final class Views {
     private final Set<LiveShare> unavailable = new LinkedHashSet<>();
     private final List<LiveShare> unpublished = new ArrayList<>();
     private Trail trail = new Trail();
+    private boolean trailHasDoubts;
     private boolean layoutStale;
     private boolean heldBack;
 
@@ -215,6 +216,7 @@ public final class Views {
                 layoutStale = true;
                 adrift.remove(share);
             }
+            trailHasDoubts |= share.hasStagedDoubts();
             doubtsChanged |= share.keepStaged();
             unpublished.add(share);
             downloads.forget(share.handle.id());
@@ -498,8 +500,10 @@ public final class Views {
                 receivedTime,
                 freshAt,
                 doubts.idsIn(sharesExcept(share -> share.unavailable).values()));
+        View before;
         View view;
         synchronized (this) {
+            before = latest;
             view = layoutStale ? latest.of(byId.values(), stamp) : latest.updated(unpublished, stamp);
             if (view.isWhole() || latest.isWhole()) {
                 lastWhole = view.isWhole() ? null : latest;
@@ -510,8 +514,12 @@ public final class Views {
             listener.onView(view, null);
             return;
         }
+        if (trailHasDoubts && !DoubtsOnTrail.areExplainedByCommits(before, trail, view)) {
+            trail.breakOff();
+        }
         Trail travelled = trail;
         trail = new Trail();
+        trailHasDoubts = false;
         layoutStale = false;
         unpublished.clear();
         listener.onView(view, travelled);

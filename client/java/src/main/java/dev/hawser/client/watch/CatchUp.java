@@ -5,12 +5,14 @@ import dev.hawser.Commit;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.Difference;
+import dev.hawser.client.raw.DoubtfulKeys;
 import dev.hawser.client.raw.RawChanges;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.View;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +62,14 @@ final class CatchUp implements Changes, RawChanges {
 
     @Override
     public Difference differenceAt(String share, Key key) {
-        ShareCopy oldCopy = oldCopyOf(share);
-        return new Difference(key, oldCopy == null ? null : oldCopy.contents().get(key), after.peek(share, key));
+        return Difference.at(key, oldCopyOf(share), after.find(share));
+    }
+
+    @Override
+    public boolean changesDoubts(String share, KeyRange range) {
+        return !doubtsIn(oldCopyOf(share))
+                .differingFrom(doubtsIn(after.find(share)), range)
+                .isEmpty();
     }
 
     @Override
@@ -69,6 +77,9 @@ final class CatchUp implements Changes, RawChanges {
         Set<String> changed = new LinkedHashSet<>();
         for (String share : after.shares()) {
             visit(share, KeyRange.ORDINARY, key -> !changed.add(share));
+            if (changesDoubts(share, KeyRange.ORDINARY)) {
+                changed.add(share);
+            }
         }
         return changed;
     }
@@ -79,6 +90,28 @@ final class CatchUp implements Changes, RawChanges {
             visitor.accept(key);
             return true;
         });
+        visitDoubts(share, range, visitor);
+    }
+
+    /** Visits the keys that have gone into doubt or come out of it. */
+    private void visitDoubts(String share, KeyRange range, Consumer<Key> visitor) {
+        ShareCopy newCopy = after.find(share);
+        if (newCopy == null) {
+            return;
+        }
+        DoubtfulKeys old = doubtsIn(oldCopyOf(share));
+        DoubtfulKeys now = newCopy.doubtfulKeys();
+        for (Span span : old.differingFrom(now, range)) {
+            for (Key key : DoubtfulKeys.hiddenBy(span, newCopy::pages)) {
+                if (range.contains(key) && old.contains(key) != now.contains(key)) {
+                    visitor.accept(key);
+                }
+            }
+        }
+    }
+
+    private static DoubtfulKeys doubtsIn(@Nullable ShareCopy copy) {
+        return copy == null ? DoubtfulKeys.NONE : copy.doubtfulKeys();
     }
 
     private @Nullable ShareCopy oldCopyOf(String share) {

@@ -69,7 +69,7 @@ final class LoggedChanges implements Changes, RawChanges {
 
     @Override
     public Difference differenceAt(String share, Key key) {
-        return new Difference(key, before.peek(share, key), view.peek(share, key));
+        return Difference.at(key, before.find(share), view.find(share));
     }
 
     @Override

@@ -21,12 +21,14 @@ final class Watch implements Watcher {
     private final Audit audit;
     private final SimulatedClient client;
     private final int number;
+    private final List<Mirror> mirrors;
     private Map<ListId, Integer> lastLengths = Map.of();
 
     Watch(Audit audit, SimulatedClient client, int number) {
         this.audit = audit;
         this.client = client;
         this.number = number;
+        mirrors = List.of(new Mirror(client.name(), false), new Mirror(client.name(), true));
     }
 
     @Override
@@ -49,6 +51,7 @@ final class Watch implements Watcher {
                 client.name(), audit.nowNanos(), number, snapshot.time(), changes.isCatchUp(), shares, commits, reads));
         checkChangesCover(reads, changed, snapshot);
         checkTimesRise(changes, snapshot);
+        mirrors.forEach(mirror -> mirror.follow(snapshot, changes, toRead));
         changes.commits().forEach(commit -> audit.told(client, commit));
     }
 

@@ -1,0 +1,17 @@
+# A watcher's own copy has one container in two slots while a commit is in doubt
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** a tester of the clients.
+
+**How it showed.** A container went from the yard to a crane, and from there to a ship. The crane's group failed, and the yard parked the first move. A watcher of the yard and the ship, in Java or TypeScript, had the container in both, and so did one that started later.
+
+**Cause.** `changes` read the stored objects and passed over doubts, and a doubt's beginning was no change. A view may show what followed from a parked commit, because it hides that commit's objects. Watchers were shown them.
+
+**Fix.** To a watcher a key has a value, has none, or is in doubt, and each step between these is a change. `EntryChange` has no value on a side that is in doubt, and marks that side. `changedKeys`, `changedElements` and `changedIn` count such steps.
+In Java a call is a catch-up if a doubt begins in it, or ends without its commit writing all that it hid (`DoubtsOnTrail`), so those who follow `commits()` miss nothing. Other late commits are still told as commits, and so is one for which the view waited. Indexes, `lastWholeSnapshot` and the console read through snapshots, which refuse such keys.
+
+**Cost.** The commits that share a call with a doubt's beginning or abort are merged into that catch-up. So are late commits that leave part of a doubtful range alone, as most changes to a list's order do. A change may have neither value. A watcher that reads each of `changedKeys` from its snapshot now meets
+`InDoubtException` when a doubt begins, and must catch it. `EntryChange` has two more components. A commit so large that its whole share is in doubt marks only the keys that have an object, and one that another commit deletes meanwhile keeps its mark.
+
+**Test.** `WatchingDoubtsTest` and `watching-doubts.test.ts`. The simulation's watchers keep two copies (`Mirror`), which must agree with their snapshots.

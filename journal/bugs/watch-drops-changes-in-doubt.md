@@ -1,0 +1,15 @@
+# `hawser watch` drops changes for good if one changed object is in doubt
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** a tester of the clients.
+
+**How it showed.** `hawser watch --all`, started on a share with a doubt, logged a stack trace and never printed the objects that were there.
+
+**Cause.** `ShareInspector.changedItems` read each changed key, and threw at the first in doubt. The call counted as delivered.
+
+**Fix.** It marks such an item, and goes on. The command prints `in doubt` in place of the JSON, and prints the object again [when the doubt ends](a-watcher-keeps-a-container-twice.md).
+
+**Cost.** A program that parses the lines must know one more word, and `ShareInspector.Item` has one more component.
+
+**Test.** `WatchingDoubtsTest.anInspectorMarksWhatIsInDoubtAndShowsTheRest`.
