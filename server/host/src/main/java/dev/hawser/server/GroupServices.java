@@ -41,7 +41,7 @@ record GroupServices(
     @Override
     public GroupService create(GroupEntry group, Loop loop) {
         return group.number() == Directory.GROUP
-                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths.silence()))
+                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths))
                 : new OfStore(new StoreGroup(
                         group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
     }

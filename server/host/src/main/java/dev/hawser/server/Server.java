@@ -140,6 +140,7 @@ public final class Server {
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
+            heap.noteDirectory(directory.shares().heapBytes());
             membership.learn(directory);
             catalog.learn(directory.layout());
         });

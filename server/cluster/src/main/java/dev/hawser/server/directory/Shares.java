@@ -22,12 +22,23 @@ import org.jspecify.annotations.Nullable;
  * changed it, so a copy that is behind needs only those entries and the ids that are gone.
  */
 public final class Shares {
-    public static final Shares NONE = new Shares(0, IdRanges.NONE, List.of(), Tree.empty(), Tree.empty());
+    public static final Shares NONE = new Shares(0, IdRanges.NONE, List.of(), Tree.empty(), Tree.empty(), 0);
 
     /** The most shares that a cluster can have at once. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
 
     public static final int MAX_NAME_BYTES = 200;
+
+    /** The headers of a share's records and arrays, and its parts of the two trees, with references of eight bytes. */
+    private static final int HELD_BYTES_PER_SHARE = 350;
+
+    private static final int ENCODED_BYTES_PER_SHARE = 32;
+
+    /** A server has its own copy, and may be given a replica of group 0, which builds another. */
+    private static final int HELD_COPIES = 2;
+
+    /** The whole directory is encoded for the disk, for checkpoints and for servers that lack it, and all that may happen at once. */
+    private static final int ENCODED_COPIES = 4;
 
     private record Row(ShareEntry share, long revision) {}
 
@@ -39,6 +50,7 @@ public final class Shares {
 
     private final Tree<ShareEntry> byName;
     private final Tree<ShareEntry> byNaturalKey;
+    private final long heapBytes;
 
     /** By row. They are worked out when first asked for, as most versions are never asked. */
     private volatile int @Nullable [] ordinals;
@@ -46,12 +58,18 @@ public final class Shares {
     private volatile @Nullable List<ShareEntry> moving;
 
     private Shares(
-            long revision, IdRanges deleted, List<Row> rows, Tree<ShareEntry> byName, Tree<ShareEntry> byNaturalKey) {
+            long revision,
+            IdRanges deleted,
+            List<Row> rows,
+            Tree<ShareEntry> byName,
+            Tree<ShareEntry> byNaturalKey,
+            long heapBytes) {
         this.revision = revision;
         this.deleted = deleted;
         this.rows = rows;
         this.byName = byName;
         this.byNaturalKey = byNaturalKey;
+        this.heapBytes = heapBytes;
     }
 
     /** Refuses a name that a share cannot have. */
@@ -70,6 +88,26 @@ public final class Shares {
 
     public int count() {
         return rows.size();
+    }
+
+    /** Returns about how much of its heap every server must keep for these shares' entries. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns by how much {@link #heapBytes} would grow if those of the shares that are missing were created. */
+    public long heapBytesToCreate(List<String> names) {
+        return names.stream()
+                .distinct()
+                .filter(name -> name.length() <= MAX_NAME_BYTES && get(name) == null)
+                .mapToLong(name -> heapBytesOf(name, Key.of(name), NaturalOrder.keyOf(name)))
+                .sum();
+    }
+
+    private static long heapBytesOf(String name, Key key, Key naturalKey) {
+        long stringBytes = key.length() == name.length() ? name.length() : 2L * name.length();
+        return HELD_COPIES * (HELD_BYTES_PER_SHARE + stringBytes + key.length() + naturalKey.length())
+                + ENCODED_COPIES * ((long) ENCODED_BYTES_PER_SHARE + key.length());
     }
 
     public long revision() {
@@ -224,21 +262,29 @@ public final class Shares {
         TreeEditor<ShareEntry> naturalKeys = byNaturalKey.edit();
         // Old names go first, as an update may bring a later share of the same name.
         IdRanges gone = nextDeleted.minus(deleted);
-        stream().filter(share -> gone.contains(share.id())).forEach(share -> {
-            names.remove(Key.of(share.name()));
-            naturalKeys.remove(NaturalOrder.keyOf(share.name()));
-        });
+        long nextBytes = heapBytes;
+        for (ShareEntry share :
+                stream().filter(share -> gone.contains(share.id())).toList()) {
+            Key key = Key.of(share.name());
+            Key naturalKey = NaturalOrder.keyOf(share.name());
+            names.remove(key);
+            naturalKeys.remove(naturalKey);
+            nextBytes -= heapBytesOf(share.name(), key, naturalKey);
+        }
         for (Row row : changed) {
+            Key key = Key.of(row.share.name());
+            Key naturalKey = NaturalOrder.keyOf(row.share.name());
             int place = rowOf(row.share.id());
             if (place < 0) {
                 all.add(row);
+                nextBytes += heapBytesOf(row.share.name(), key, naturalKey);
             } else {
                 all.set(place, row);
             }
-            names.put(Key.of(row.share.name()), row.share);
-            naturalKeys.put(NaturalOrder.keyOf(row.share.name()), row.share);
+            names.put(key, row.share);
+            naturalKeys.put(naturalKey, row.share);
         }
         all.removeIf(row -> gone.contains(row.share.id()));
-        return new Shares(nextRevision, nextDeleted, all, names.freeze(), naturalKeys.freeze());
+        return new Shares(nextRevision, nextDeleted, all, names.freeze(), naturalKeys.freeze(), nextBytes);
     }
 }

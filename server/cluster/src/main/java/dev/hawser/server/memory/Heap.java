@@ -10,9 +10,9 @@ import java.util.function.ToLongFunction;
 /**
  * The account of one server's heap. Any thread may use it.
  *
- * <p>What must be kept is counted as <em>data</em>: objects, the gateway's copies of them, and <em>history</em>, which is the outcomes and
- * deletes that replicas must remember for a time. As data grows, ever more work is refused. What may be dropped, such as logs and the tails
- * of feeds, gets a fixed part of the heap, however many replicas share that. Work in progress gets a part of what the data leaves.
+ * <p>What must be kept is counted as <em>data</em>: the directory, objects, the gateway's copies of them, and <em>history</em>, which is the
+ * outcomes and deletes that replicas must remember for a time. As data grows, ever more work is refused. What may be dropped, such as logs
+ * and the tails of feeds, gets a fixed part of the heap, however many replicas share that. Work in progress gets a part of what the data leaves.
  *
  * <p>Data is counted, and not read off the collector. What a collector reports includes garbage that it has not got round
  * to, so it would refuse writes that fit, and go on refusing after a delete.
@@ -21,7 +21,7 @@ public final class Heap {
     public static final int WARN_PERCENT = 40;
 
     /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
-    private static final int FULL_PERCENT = 50;
+    static final int FULL_PERCENT = 50;
 
     /** Every write leaves history, so that goes on growing in a full heap. It may take this much, and more while the objects leave room. */
     private static final int HISTORY_PERCENT = 10;
@@ -127,6 +127,7 @@ public final class Heap {
     private final long bytesPerReplica;
     private final Map<Integer, Use> useByReplica = new ConcurrentHashMap<>();
     private volatile long gatewayBytes;
+    private volatile long directoryBytes;
     private volatile Level clusterLevel = Level.ROOMY;
     private volatile long workBytes = MemoryBudget.MOST_BYTES;
     private volatile long arrivingBytes = Long.MAX_VALUE;
@@ -156,6 +157,10 @@ public final class Heap {
         useByReplica.remove(group);
     }
 
+    public void noteDirectory(long bytes) {
+        directoryBytes = bytes;
+    }
+
     public void noteGateway(long bytes) {
         gatewayBytes = bytes;
     }
@@ -169,7 +174,7 @@ public final class Heap {
         long ownCopyBytes = hasGateway ? objectBytes : 0;
         long otherCopyBytes = hasGateway ? Math.max(0, gatewayBytes - objectBytes) : 0;
         return new Report(
-                replicaBytes() + ownCopyBytes + otherCopyBytes,
+                keptBytes() + ownCopyBytes + otherCopyBytes,
                 withLog(sum(Use::historyBytes)),
                 otherCopyBytes,
                 heapBytes);
@@ -179,17 +184,17 @@ public final class Heap {
         List<Room.Held> replicas = new ArrayList<>();
         new TreeMap<>(useByReplica)
                 .forEach((group, use) -> replicas.add(new Room.Held(group, use.objectBytes, use.historyBytes)));
-        return new Room(report().dataBytes, heapBytes, hasGateway, bytesPerReplica, replicas);
+        return new Room(report().dataBytes, directoryBytes, heapBytes, hasGateway, bytesPerReplica, replicas);
     }
 
     /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own shares fit. */
     public long roomForCopies() {
-        return Math.max(part(COPIES_PERCENT) - replicaBytes(), sum(Use::objectBytes) + part(LAG_PERCENT));
+        return Math.max(part(COPIES_PERCENT) - keptBytes(), sum(Use::objectBytes) + part(LAG_PERCENT));
     }
 
     /** Returns how much the gateway's copies may take together with the old ones. It may be negative. */
     public long roomWithOldCopies() {
-        return part(OLD_COPIES_PERCENT) - replicaBytes();
+        return part(OLD_COPIES_PERCENT) - keptBytes();
     }
 
     /** Returns the limit of each budget for work in progress. A commit passes through many servers, so the tightest sets it for all. */
@@ -236,8 +241,11 @@ public final class Heap {
         clusterLevel = level;
     }
 
-    private long replicaBytes() {
-        return withLog(sum(Use::objectBytes) + sum(Use::historyBytes)) + bytesPerReplica * useByReplica.size();
+    /** Returns the data apart from the gateway's copies. */
+    private long keptBytes() {
+        return directoryBytes
+                + withLog(sum(Use::objectBytes) + sum(Use::historyBytes))
+                + bytesPerReplica * useByReplica.size();
     }
 
     /** A log grows to half the size of its replica's state between checkpoints. */

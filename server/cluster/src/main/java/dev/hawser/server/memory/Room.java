@@ -7,10 +7,17 @@ import java.util.List;
 /**
  * What a server tells the others of its heap, so that they give it no replica that does not fit.
  *
+ * @param directoryBytes the part of the data that is the directory, in the version that the server has
  * @param bytesPerReplica what even an empty replica takes there
  */
-public record Room(long dataBytes, long heapBytes, boolean hasGateway, long bytesPerReplica, List<Held> replicas) {
-    public static final Room BOUNDLESS = new Room(0, Long.MAX_VALUE, false, 0, List.of());
+public record Room(
+        long dataBytes,
+        long directoryBytes,
+        long heapBytes,
+        boolean hasGateway,
+        long bytesPerReplica,
+        List<Held> replicas) {
+    public static final Room BOUNDLESS = new Room(0, 0, Long.MAX_VALUE, false, 0, List.of());
 
     /** What the server's replica of a group must keep. */
     public record Held(int group, long objectBytes, long historyBytes) {
@@ -31,8 +38,14 @@ public record Room(long dataBytes, long heapBytes, boolean hasGateway, long byte
         return dataBytes + moreBytes < heapBytes / 100 * percent;
     }
 
+    /** Returns the size of the directory at which this heap would be full. */
+    public long roomForDirectory() {
+        return heapBytes / 100 * Heap.FULL_PERCENT - (dataBytes - directoryBytes);
+    }
+
     public void write(ByteWriter out) {
         out.writeVarint(dataBytes)
+                .writeVarint(directoryBytes)
                 .writeVarint(heapBytes)
                 .writeBoolean(hasGateway)
                 .writeVarint(bytesPerReplica)
@@ -41,6 +54,7 @@ public record Room(long dataBytes, long heapBytes, boolean hasGateway, long byte
 
     public static Room read(ByteReader in) {
         return new Room(
+                in.readVarint(),
                 in.readVarint(),
                 in.readVarint(),
                 in.readBoolean(),

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import java.util.List;
@@ -77,21 +78,25 @@ public sealed interface ToHub extends Message {
     }
 
     /**
-     * Answers {@code AskCopy}. The copy holds exactly the feed up to the index. Chunks with different indexes are
-     * from different copies, as when two leaders were asked.
+     * Answers {@code AskCopy}. The chunk has the keys from one up to where the next chunk begins, and for those it holds exactly the feed
+     * up to the index. Later chunks may have later indexes.
      *
+     * @param opening tells apart the chunks of two answers to one request, as when two leaders were asked
      * @param data for {@code ShareObjects.load}
      */
-    record CopyChunk(int group, long copy, int chunk, boolean last, long index, Slice data) implements ToHub {
+    record CopyChunk(int group, long copy, long opening, int chunk, boolean last, long index, Key from, Slice data)
+            implements ToHub {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(4)
                     .writeVarint(group)
                     .writeLong(copy)
+                    .writeLong(opening)
                     .writeVarint(chunk)
                     .writeBoolean(last)
-                    .writeVarint(index)
-                    .writeSlice(data);
+                    .writeVarint(index);
+            from.write(out);
+            out.writeSlice(data);
         }
     }
 
@@ -166,7 +171,14 @@ public sealed interface ToHub extends Message {
             case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint(), SideNews.read(in));
             case 4 ->
                 new CopyChunk(
-                        in.readInt(), in.readLong(), in.readInt(), in.readBoolean(), in.readVarint(), in.readSlice());
+                        in.readInt(),
+                        in.readLong(),
+                        in.readLong(),
+                        in.readInt(),
+                        in.readBoolean(),
+                        in.readVarint(),
+                        Key.read(in),
+                        in.readSlice());
             case 5 -> new Reached(in.readInt(), in.readVarint(), SideNews.read(in));
             case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 7 -> new FilterSet(in.readInt(), in.readLong());

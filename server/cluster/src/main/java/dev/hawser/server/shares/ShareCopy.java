@@ -6,6 +6,8 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link ShareObjects} at one moment. It never changes, and any thread may read it.
@@ -27,6 +29,52 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
     /** Encodes only the objects and deletes that are later than the time, without looking at the others. */
     public Chunks chunksAfter(long time, int chunkBytes) {
         return new Chunks(this, time, chunkBytes);
+    }
+
+    /**
+     * A chunk with all the objects and deletes in a range of keys.
+     *
+     * @param next the key at which the next stretch begins, or null if this is the last
+     */
+    public record Stretch(byte[] chunk, @Nullable Key next) {}
+
+    /** Encodes the keys from this one on, as far as they fit into a chunk. It exceeds the size by one object at most. */
+    public Stretch stretchFrom(Key from, int chunkBytes) {
+        var rest = new KeyRange(from, KeyRange.ALL.to());
+        Cursor<byte[]> present = objects.scan(rest);
+        Cursor<Boolean> deleted = deletes.scan(rest);
+        Key object = nextKey(present);
+        Key delete = nextKey(deleted);
+        ByteWriter out = new ByteWriter(4096).writeVarint(lastWrite).writeVarint(horizon);
+        int headerBytes = out.size();
+        while (object != null || delete != null) {
+            boolean isObject = delete == null || (object != null && object.compareTo(delete) < 0);
+            Key key = Objects.requireNonNull(isObject ? object : delete);
+            if (out.size() > headerBytes && out.size() >= chunkBytes) {
+                return new Stretch(out.toArray(), key);
+            } else if (isObject) {
+                writeObject(out, key, present.time(), present.value());
+                object = nextKey(present);
+            } else {
+                writeDelete(out, key, deleted.time());
+                delete = nextKey(deleted);
+            }
+        }
+        return new Stretch(out.toArray(), null);
+    }
+
+    private static @Nullable Key nextKey(Cursor<?> cursor) {
+        return cursor.next() ? cursor.key() : null;
+    }
+
+    private static void writeObject(ByteWriter out, Key key, long time, byte[] object) {
+        key.write(out);
+        out.writeVarint(time).writeBoolean(true).writeBytes(object);
+    }
+
+    private static void writeDelete(ByteWriter out, Key key, long time) {
+        key.write(out);
+        out.writeVarint(time).writeBoolean(false);
     }
 
     /** The chunks of one pass over a copy. */
@@ -71,11 +119,9 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
 
         private void writeOne(ByteWriter out) {
             if (present.next()) {
-                present.key().write(out);
-                out.writeVarint(present.time()).writeBoolean(true).writeBytes(present.value());
+                writeObject(out, present.key(), present.time(), present.value());
             } else if (deleted.next()) {
-                deleted.key().write(out);
-                out.writeVarint(deleted.time()).writeBoolean(false);
+                writeDelete(out, deleted.key(), deleted.time());
             } else {
                 finished = true;
             }

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
@@ -240,7 +241,14 @@ final class ScriptedLeader {
         if (copy != null) {
             boolean isLast = ask.chunk() == copy.chunks.size() - 1;
             toHub(new ToHub.CopyChunk(
-                    group, ask.copy(), ask.chunk(), isLast, copy.index, Slice.of(copy.chunks.get(ask.chunk()))));
+                    group,
+                    ask.copy(),
+                    copy.index,
+                    ask.chunk(),
+                    isLast,
+                    copy.index,
+                    Key.EMPTY,
+                    Slice.of(copy.chunks.get(ask.chunk()))));
         }
     }
 

@@ -17,6 +17,7 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -85,6 +86,102 @@ class BoundedMemoryTest {
                         .totals()
                         .sessionsDropped())
                 .isZero();
+    }
+
+    @Test
+    void gatewaysOnSlowLinksDoNotEachPinAnOldCopyInTheLeaderAndAllGetTheirsWhileItChanges() {
+        var story = new Scenario(small());
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+        List<SimulatedServer> gateways = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            gateways.add(story.cluster.addServer(false, true));
+            gateways.get(i).start();
+        }
+        story.cluster.awaitReady();
+        run(story, office, tx -> fill(office, tx, "share0", 0, 1_000));
+        List<Runnable> chunks = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
+        List<SimulatedClient> cabs = new ArrayList<>();
+        List<CompletableFuture<?>> opens = new ArrayList<>();
+
+        // Each gateway gets one chunk in each round, and a copy has eight.
+        for (int rounds = 0; rounds < 10 || !opens.stream().allMatch(CompletableFuture::isDone); rounds++) {
+            int round = rounds;
+            if (round < gateways.size()) {
+                cabs.add(story.cluster.newClient(0, List.of(gateways.get(round))));
+                opens.add(cabs.get(round).open(story.shares));
+            }
+            assertThat(run(story, office, tx -> churn(office, tx, round))).isInstanceOf(Outcome.Committed.class);
+            story.passMillis(700);
+            chunks.forEach(Runnable::run);
+            chunks.clear();
+            assertThat(store.liveBytes()).as("beside 1 MB of data").isLessThan(HEAP_BYTES);
+            assertThat(rounds).as("rounds before all have their copies").isLessThan(30);
+        }
+
+        story.passMillis(1_000);
+        assertThat(cabs).allSatisfy(cab -> assertThat(contents(cab)).isEqualTo(contents(office)));
+    }
+
+    @Test
+    void sharesAreRefusedBeforeTheirNamesFillAHeapAndAreTakenAgainOnceSomeAreDeleted() {
+        var story = new Scenario(with(Shape.plain(3, 3, 1), StoreSettings.DEFAULT, ReplicationSettings.tiny()));
+        story.cluster.stores().forEach(store -> shrinkHeap(story, store));
+        SimulatedClient office = story.connect();
+        run(story, office, tx -> fill(office, tx, "share0", 0, 10));
+
+        // They all come at once, before any heartbeat can tell of the first.
+        List<CompletableFuture<?>> creations = new ArrayList<>();
+        for (int call = 0; call < 20; call++) {
+            creations.add(story.connect().hawser().createAsync(longNames(call, 400)));
+        }
+        creations.forEach(creation -> awaitAnyAnswer(story, creation));
+        story.passMillis(3_000);
+        shrinkHeap(story, story.cluster.stores().get(0));
+
+        for (SimulatedServer store : story.cluster.stores()) {
+            assertThat(store.liveBytes()).isLessThan(HEAP_BYTES);
+            assertThat(story.await(store.report()).heap().dataBytes()).isBetween(HEAP_BYTES / 3L, HEAP_BYTES / 2L);
+        }
+        assertThatThrownBy(creations.get(19)::join).hasMessageContaining("too full for these shares");
+        SimulatedClient late = story.connect();
+        story.await(late.hawser().createAsync(longNames(0, 400)));
+        assertThat(run(story, late, tx -> items(late).delete(tx, 0))).isInstanceOf(Outcome.Committed.class);
+
+        longNames(0, 400).forEach(name -> story.await(late.hawser().deleteAsync(name)));
+        story.await(late.hawser().createAsync(longNames(9, 400)));
+    }
+
+    private static List<String> longNames(int call, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> "%02d/%03d/%s".formatted(call, i, "x".repeat(190)))
+                .toList();
+    }
+
+    /** Rewrites a megabyte, deletes another tenth of it, and adds to counters at both ends of the share. */
+    private static void churn(SimulatedClient client, Transaction tx, int round) {
+        for (int key = 0; key < 1_000; key++) {
+            if (key % 10 == round % 10) {
+                items(client).delete(tx, key);
+            } else {
+                items(client).overwrite(tx, key, round + "x".repeat(1_000));
+            }
+        }
+        client.share("share0").counter("a").add(tx, 1);
+        client.share("share0").counter("zzzzzz").add(tx, 1);
+    }
+
+    private static List<Object> contents(SimulatedClient client) {
+        return client.hawser()
+                .read(view -> List.of(
+                        items(client).entries(view),
+                        client.share("share0").counter("a").get(view),
+                        client.share("share0").counter("zzzzzz").get(view)));
+    }
+
+    private static SharedMap<Integer, String> items(SimulatedClient client) {
+        return client.share("share0").map("items", Integer.class, String.class);
     }
 
     @Test

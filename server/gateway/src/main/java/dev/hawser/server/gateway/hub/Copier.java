@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.AskCopy;
@@ -9,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +117,8 @@ final class Copier {
         long copy;
         int nextChunk;
         private ShareObjects objects = new ShareObjects();
-        private long index;
+        private long opening;
+        private final NavigableMap<Key, Long> indexFromKey = new TreeMap<>();
         private int waitedTicks;
         private int patienceTicks = FIRST_PATIENCE_TICKS;
 
@@ -125,17 +129,19 @@ final class Copier {
         void restart() {
             copy = loop.random().nextLong();
             objects = new ShareObjects();
+            indexFromKey.clear();
             nextChunk = 0;
             waitedTicks = 0;
             ask();
         }
 
         void take(CopyChunk chunk) {
-            if (nextChunk == 0 ? chunk.index() < share.firstIndex() : chunk.index() != index) {
+            if (nextChunk == 0 ? chunk.index() < share.firstIndex() : chunk.opening() != opening) {
                 restart();
                 return;
             }
-            index = chunk.index();
+            opening = chunk.opening();
+            indexFromKey.put(chunk.from(), chunk.index());
             nextChunk++;
             waitedTicks = 0;
             long bytesBefore = objects.heldBytes();
@@ -152,7 +158,7 @@ final class Copier {
                 return;
             }
             pulls.remove(this);
-            share.loaded(objects, index);
+            share.loaded(objects, indexFromKey);
             onLoaded.accept(share);
             startMore();
         }

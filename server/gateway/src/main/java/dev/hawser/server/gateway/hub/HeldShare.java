@@ -2,10 +2,13 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * commits above the closed time and lack others below those, so the share is then <em>settling</em>: entries at or below
  * the copy's last write go straight into the base. Once the closed time has passed that write, the base is the share as
  * of that time, and the share is <em>live</em>.
+ *
+ * <p>The copy's chunks are cut at different indexes, so each key needs the entries after the index of its own chunk. Those up to the last
+ * chunk's index are not above the copy's last write, so they too are in the base before the share is live.
  *
  * <p>A live share that is sealed keeps its base and tail, and is handed to its new group. It is then <em>resuming</em>: it keeps that
  * group's entries aside until those that it has missed since the seal have come.
@@ -34,7 +40,13 @@ final class HeldShare {
     private final List<FedEntry> early = new ArrayList<>();
     private long earlyBytes;
     private @Nullable ShareObjects objects;
+
+    /** The index of the copy's last chunk. */
     private long copyIndex;
+
+    /** The index of each chunk, by the key at which it begins. It is needed only until the share is live. */
+    private NavigableMap<Key, Long> indexFromKey = Collections.emptyNavigableMap();
+
     private long baseTime;
     private @Nullable ShareCopy base;
     private long frozenBytes;
@@ -131,7 +143,18 @@ final class HeldShare {
             earlyBytes += fed.encoded().length();
         } else if (fed.index() > copyIndex) {
             addAfterCopy(objects, fed);
+        } else if (base == null) {
+            addToOlderChunks(objects, fed);
         }
+    }
+
+    private void addToOlderChunks(ShareObjects target, FedEntry fed) {
+        fed.entry().forEachChange(change -> {
+            if (fed.index() > indexFromKey.floorEntry(change.key()).getValue()) {
+                invariant(fed.time() <= baseTime, "an entry at %s is in a copy of %s", fed.time(), baseTime);
+                target.apply(change, fed.time());
+            }
+        });
     }
 
     private void addAfterCopy(ShareObjects target, FedEntry fed) {
@@ -143,9 +166,10 @@ final class HeldShare {
         }
     }
 
-    void loaded(ShareObjects copy, long index) {
+    void loaded(ShareObjects copy, NavigableMap<Key, Long> indexes) {
         objects = copy;
-        copyIndex = index;
+        indexFromKey = indexes;
+        copyIndex = indexes.lastEntry().getValue();
         baseTime = copy.lastWrite();
         early.forEach(this::add);
         early.clear();
@@ -155,6 +179,7 @@ final class HeldShare {
     /** Shows lanes all that has been added, unless the share is not live yet. Tells whether it is. */
     boolean publish(long closed) {
         if (base == null && objects != null && closed >= baseTime) {
+            indexFromKey = Collections.emptyNavigableMap();
             freeze();
         }
         if (base != null) {

@@ -1,6 +1,8 @@
 package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
@@ -16,6 +18,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy shares this leader's thread and network with the commits, and a hub would take all of both. So while the
  * group is busy, all of them together get a fixed rate.
+ *
+ * <p>A frozen share keeps alive all that is overwritten later, and any number of hubs may be slow. So each chunk for a hub is cut from the
+ * share as it then is, and the hub evens them out with the feed. Only a move's pass is frozen, and a target has one at a time.
  */
 public final class Copies {
     private static final int MAX_OPEN = 256;
@@ -39,14 +45,19 @@ public final class Copies {
     private final FeedTail tail;
     private final Map<Long, OpenCopy> open = new LinkedHashMap<>();
     private final Set<OpenCopy> asked = new LinkedHashSet<>();
+
+    /** It counts on from the term, so that no two leaders give out the same. */
+    private long latestOpening;
+
     private long fedBytes;
     private boolean busy;
     private @Nullable Timer next;
 
-    public Copies(GroupContext context, GroupState state, FeedTail tail) {
+    public Copies(GroupContext context, GroupState state, FeedTail tail, int term) {
         this.context = context;
         this.state = state;
         this.tail = tail;
+        latestOpening = (long) term << 32;
     }
 
     public void onAsk(int server, ToGroup.AskCopy ask) {
@@ -75,22 +86,14 @@ public final class Copies {
                     missed != null
                             ? new ToHub.Missed(group, ask.copy(), missed)
                             : new ToHub.Elsewhere(group, ask.copy(), ask.move(), group));
-        } else if (place.move() == ask.move() && place.stage() == Moves.Stage.HERE) {
-            long index = state.index();
-            open(
-                    ask.copy(),
-                    new Mailbox(server, Mailbox.Kind.HUB, 0),
-                    copyForHub(ask.share()),
-                    0,
-                    (number, last, data) -> context.sendToHub(
-                            server, new ToHub.CopyChunk(group, ask.copy(), number, last, index, Slice.of(data))));
+        } else if (isHere(ask)) {
+            open(new HubCopy(server, ask));
         }
     }
 
-    /** Remembered deletes may far outweigh the objects, and a hub needs them only to spare a late process a fresh copy. */
-    private ShareCopy copyForHub(int share) {
-        ShareCopy copy = state.share(share).freeze();
-        return context.heap().clusterLevel() == Heap.Level.ROOMY ? copy : copy.withoutDeletes();
+    private boolean isHere(ToGroup.AskCopy ask) {
+        Moves.Place place = state.moves().placeOf(ask.share());
+        return place.move() == ask.move() && place.stage() == Moves.Stage.HERE && !state.hasEnded(ask.share());
     }
 
     /** Takes a request from the leader of a move's target. */
@@ -102,39 +105,31 @@ public final class Copies {
                 ? state.moves().passFor(ask.share(), ask.move(), ask.since())
                 : null;
         if (pass != null) {
-            var cutAt = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
-            var target = new Mailbox(server, Mailbox.Kind.GROUP, ask.target());
-            open(ask.pass(), target, pass.copy(), pass.since(), (number, last, data) -> {
-                var piece = new SharePiece(
-                        ask.share(),
-                        ask.move(),
-                        cutAt,
-                        pass.since(),
-                        number,
-                        last,
-                        pass.through(),
-                        pass.sealed(),
-                        data);
-                context.courier().send(target, new ToGroup.Piece(ask.pass(), piece));
-            });
+            open.values().removeIf(copy -> copy instanceof PassCopy earlier && earlier.isReplacedBy(server, ask));
+            asked.retainAll(open.values());
+            open(new PassCopy(server, ask, pass));
         }
         onAsk(ask.pass(), ask.number());
     }
 
     public boolean isOnePiece(Moves.Pass pass) {
-        Iterator<byte[]> chunks = chunksOf(pass.copy(), pass.since());
+        Iterator<byte[]> chunks = chunksOf(pass);
         chunks.next();
         return !chunks.hasNext();
     }
 
-    private void open(long id, Mailbox to, ShareCopy copy, long since, Receiver receiver) {
+    private void open(OpenCopy copy) {
         if (open.size() < MAX_OPEN) {
-            open.put(id, new OpenCopy(id, to, chunksOf(copy, since), receiver));
+            open.put(copy.id, copy);
         }
     }
 
-    private Iterator<byte[]> chunksOf(ShareCopy copy, long since) {
-        return copy.chunksAfter(since, Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES));
+    private Iterator<byte[]> chunksOf(Moves.Pass pass) {
+        return pass.copy().chunksAfter(pass.since(), chunkBytes());
+    }
+
+    private int chunkBytes() {
+        return Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES);
     }
 
     private void onAsk(long id, int chunk) {
@@ -144,8 +139,7 @@ public final class Copies {
         }
         copy.askedAtMicros = context.nowMicros();
         boolean isLost = chunk == copy.latestNumber
-                && !context.courier()
-                        .mayBeOnItsWay(copy.to, copy.latest.length, context.nowMicros() - copy.sentAtMicros);
+                && !context.courier().mayBeOnItsWay(copy.to, copy.sentBytes, context.nowMicros() - copy.sentAtMicros);
         if (isLost || chunk == copy.latestNumber + 1) {
             copy.askedNumber = Math.max(copy.askedNumber, chunk);
             asked.add(copy);
@@ -181,39 +175,132 @@ public final class Copies {
         }
         OpenCopy copy = asked.iterator().next();
         asked.remove(copy);
-        if (copy.askedNumber > copy.latestNumber) {
-            copy.latest = copy.chunks.next();
-            copy.latestNumber++;
-        }
-        boolean last = !copy.chunks.hasNext();
-        copy.receiver.send(copy.latestNumber, last, copy.latest);
+        copy.sentBytes = copy.send();
         copy.sentAtMicros = context.nowMicros();
-        if (last) {
+        if (copy.isOver()) {
             open.remove(copy.id);
         }
-        next = context.loop().schedule(1 + (busy ? copy.latest.length / BUSY_BYTES_PER_MICRO : 0), this::serve);
+        next = context.loop().schedule(1 + (busy ? copy.sentBytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
     }
 
-    private interface Receiver {
-        void send(int number, boolean last, byte[] chunk);
-    }
-
-    private static final class OpenCopy {
+    private abstract static class OpenCopy {
         final long id;
         final Mailbox to;
-        final Receiver receiver;
-        final Iterator<byte[]> chunks;
-        byte[] latest = new byte[0];
         int latestNumber = -1;
         int askedNumber;
         long askedAtMicros;
         long sentAtMicros;
+        int sentBytes;
 
-        OpenCopy(long id, Mailbox to, Iterator<byte[]> chunks, Receiver receiver) {
+        OpenCopy(long id, Mailbox to) {
             this.id = id;
             this.to = to;
-            this.receiver = receiver;
-            this.chunks = chunks;
+        }
+
+        /** Sends the chunk that has been asked for, which is the latest or the one after it, and returns its size. */
+        abstract int send();
+
+        abstract boolean isOver();
+    }
+
+    private final class HubCopy extends OpenCopy {
+        private final int server;
+        private final ToGroup.AskCopy ask;
+        private final long opening = ++latestOpening;
+
+        /** Remembered deletes may far outweigh the objects, and a hub needs them only to spare a late process a fresh copy. */
+        private final boolean hasDeletes = context.heap().clusterLevel() == Heap.Level.ROOMY;
+
+        /** A chunk that is sent again must be the same, as it is not known which of the two the hub takes. */
+        private ToHub.@Nullable CopyChunk latest;
+
+        private @Nullable Key nextKey = KeyRange.ALL.from();
+
+        HubCopy(int server, ToGroup.AskCopy ask) {
+            super(ask.copy(), new Mailbox(server, Mailbox.Kind.HUB, 0));
+            this.server = server;
+            this.ask = ask;
+        }
+
+        @Override
+        int send() {
+            if (!isHere(ask)) {
+                nextKey = null;
+                // This tells the hub what has become of the share.
+                begin(server, ask);
+                return 0;
+            }
+            if (latest == null || askedNumber > latestNumber) {
+                latest = cut(Objects.requireNonNull(nextKey));
+            }
+            context.sendToHub(server, latest);
+            return latest.data().length();
+        }
+
+        private ToHub.CopyChunk cut(Key from) {
+            ShareCopy now = state.share(ask.share()).freeze();
+            ShareCopy.Stretch stretch = (hasDeletes ? now : now.withoutDeletes()).stretchFrom(from, chunkBytes());
+            nextKey = stretch.next();
+            latestNumber++;
+            return new ToHub.CopyChunk(
+                    context.group(),
+                    id,
+                    opening,
+                    latestNumber,
+                    isOver(),
+                    state.index(),
+                    from,
+                    Slice.of(stretch.chunk()));
+        }
+
+        @Override
+        boolean isOver() {
+            return nextKey == null;
+        }
+    }
+
+    private final class PassCopy extends OpenCopy {
+        private final ToGroup.AskPiece ask;
+        private final Moves.Pass pass;
+        private final Bookmark cutAt =
+                new Bookmark(context.group(), state.eras().at(state.index()), state.index());
+        private final Iterator<byte[]> chunks;
+        private byte[] latest = new byte[0];
+
+        PassCopy(int server, ToGroup.AskPiece ask, Moves.Pass pass) {
+            super(ask.pass(), new Mailbox(server, Mailbox.Kind.GROUP, ask.target()));
+            this.ask = ask;
+            this.pass = pass;
+            chunks = chunksOf(pass);
+        }
+
+        boolean isReplacedBy(int asker, ToGroup.AskPiece other) {
+            return asker == to.server() && other.target() == ask.target() && other.share() == ask.share();
+        }
+
+        @Override
+        int send() {
+            if (askedNumber > latestNumber) {
+                latest = chunks.next();
+                latestNumber++;
+            }
+            var piece = new SharePiece(
+                    ask.share(),
+                    ask.move(),
+                    cutAt,
+                    pass.since(),
+                    latestNumber,
+                    isOver(),
+                    pass.through(),
+                    pass.sealed(),
+                    latest);
+            context.courier().send(to, new ToGroup.Piece(id, piece));
+            return latest.length;
+        }
+
+        @Override
+        boolean isOver() {
+            return !chunks.hasNext();
         }
     }
 }

@@ -1,0 +1,18 @@
+# Gateways on slow links each pin an old copy in a share's leader
+
+Reports: none. Harm: crash. State: fixed.
+
+**Found by** a tester of the core.
+
+**How it showed.** Six gateways behind links of 8 Mbit/s opened a share of 60 MB whose objects were being updated. Its leader filled a heap of 384 MB in five runs of five, and died of `OutOfMemoryError` or stalled until it was deposed.
+
+**Cause.** The leader froze the share for each hub, and kept that version until the last chunk had been fetched. Only the number of such copies was bounded. It is the store's side of [the old copies for slow subscribers](old-copies-pile-up.md).
+
+**Fix.** The leader freezes nothing for a hub. It cuts each chunk from the share as it then is, from the key at which the last one ended, and the chunk names its index. The hub was collecting the feed's entries meanwhile anyway, and now gives each key those that came after its own chunk. If the share moves or is deleted during the copy, the hub is told so, as it would have been at the start.
+A budget like the gateway's was the other way. But that must leave room for one whole old copy, and would have made slow gateways take turns.
+
+The passes of a move are still frozen. A target that began a new pass used to leave the last one open for 10 s, and now the new one replaces it.
+
+**Cost.** `CopyChunk` has two more fields.
+
+**Test.** `BoundedMemoryTest.gatewaysOnSlowLinksDoNotEachPinAnOldCopyInTheLeaderAndAllGetTheirsWhileItChanges` had 8.8 MB live in a heap of 8 MB before the fix. It also compares what each gateway ends up with. Random runs draw chunks down to one object. The replacing of passes has no test of its own.
