@@ -15,3 +15,6 @@ Reports: none. Harm: broken promise. State: fixed.
 **Test.** `BackupTest.aRestoreHoldsOnlyAPartOfTheDataAtATime`, which failed before the fix.
 
 **Review.** A tester repeated the first case on real servers, and its 550,000 objects were restored in one run. But 1.2 million objects, in 30 shares or in 200, ran the gateway out of memory. It kept each closed copy for 60 s, and did not count those towards the 40% from which it drops them. An ordinary application that opened, filled and closed one share after another killed it in the same way, twice.
+
+That is mended. Copies that no session holds are now dropped at once when they take over a fifth of the heap. `FallingBehindTest.copiesThatNobodyHoldsAreKeptOnlyWithinABudget` failed before.
+The restore of 1.2 million objects then ended well, with 92 MB live in the gateway at its end.

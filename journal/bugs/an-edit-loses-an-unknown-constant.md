@@ -21,4 +21,4 @@ The same goes for two plain Kotlin objects, and for a move over another unknown 
 **Review.** A tester broke the first fix on real servers. Writing a nested set back unchanged dropped one of two elements that were read as one, which was new. A constant was still lost as a null, as a map's key, in a list that was rotated, and over another unknown one. Each is mended, and has a test in `VersionsTest` that failed before.
 The tester then ran twelve edits of constants and seven of sets on the second fix, against a real server. Each was right or refused.
 
-**For users.** An old Java program reads all enum constants that it does not know as one value, so if it swaps two of them inside a record, or moves one over another in a nested map or record, or moves one that its constructor has replaced by a default, the move is lost without an error.
+**For users.** An old Java program reads all enum constants that it does not know as one value, so if it swaps two of them inside a record, or moves one over another in a nested map or record, or moves one that its constructor has replaced by a default, the move is lost without an error. So is a swap of two plain Kotlin objects that have unknown fields.

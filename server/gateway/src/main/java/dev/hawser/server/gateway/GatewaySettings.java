@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  * @param tailBytes how many bytes of them are kept for each share, apart from the very latest
  * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent. All shares
  *     together keep at most twice that
- * @param oldCopiesBytes how many bytes of what has been overwritten the frames on slow links may keep alive between them
+ * @param oldCopiesBytes how many bytes of what has been overwritten the frames on slow links may keep alive between them. The copies
+ *     that no session holds may take as much
  * @param deleteRetentionMicros how long deletes are remembered, and so how far behind a process may be and still get
  *     the net change and not a fresh copy
  * @param idleShareMicros how long the copy of a share is kept after its last session has gone

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a process is sent when it, its link or its gateway has not kept up. */
 class FallingBehindTest {
@@ -70,6 +72,19 @@ class FallingBehindTest {
 
         assertThat(tight.report().tailBytes()).isBetween(1_000_000L, 2_000_000L);
         assertThat(watcher.counters(tight.berth)).containsEntry("n", 19L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50000, 0", "500000, 1"})
+    void copiesThatNobodyHoldsAreKeptOnlyWithinABudget(long budgetBytes, int kept) {
+        var tight = new Scene(FramesTest.SETTINGS.withOldCopies(budgetBytes));
+        tight.first.commit(tight.yard, filler("large", 100_000));
+        ScriptedProcess visitor = tight.process(tight.yard);
+
+        visitor.say(new ToGateway.Close(tight.yard.id()));
+        tight.runMillis(3_000);
+
+        assertThat(tight.report().sharesHeld()).isEqualTo(kept);
     }
 
     @Test

@@ -390,8 +390,9 @@ final class FollowedGroup {
      *
      * @param limitBytes the size at which a tail is cut however young it is
      * @param isShortOfMemory whether copies that nobody uses, and deletes, are dropped at once
+     * @param hasTooManyIdle whether those copies are dropped at once in any case
      */
-    void tick(int limitBytes, boolean isShortOfMemory) {
+    void tick(int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle) {
         ticks++;
         policy.tick(closed.lowest());
         if (!isInUse()) {
@@ -403,7 +404,7 @@ final class FollowedGroup {
         List<HeldShare> due = shares.values().stream()
                 .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
                 .toList();
-        due.forEach(share -> sweep(share, limitBytes, isShortOfMemory));
+        due.forEach(share -> sweep(share, limitBytes, isShortOfMemory, hasTooManyIdle));
         stopIfUnused();
     }
 
@@ -424,8 +425,9 @@ final class FollowedGroup {
                 : usualMicros;
     }
 
-    private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory) {
-        long keepIdleMicros = isShortOfMemory || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
+    private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle) {
+        long keepIdleMicros =
+                isShortOfMemory || hasTooManyIdle || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
         if ((idleMicros > keepIdleMicros || share.tap().isDeleted()) && dropIfUnheld(share)) {
