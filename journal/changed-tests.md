@@ -30,8 +30,8 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `LedgerTest`, bytes for each commit | The limit has risen by exactly the four bytes of an attempt's digest. | That is a cost of the fix, and the advice on sizing has it. A second person found it as strict for all that it measured before. |
 | `MintingAfterAPauseTest`, `stale-copies.test.ts`, `OutcomesTest.anIdThatWasEstimatedByAClockFarAheadIsRefusedAndNeverSent` | They demanded that an id is born at an estimate after a long pause, and that a wrong one is refused as `INVALID`, which was [the bug](bugs/an-id-is-born-in-the-future.md). They now demand that no id is given out then, so still none that has expired. The two tests of the refusal are gone, as no such id can be made. | Sound, by a second person's reading. They still forbid an expired id. They no longer demand that an id can be had after a long pause, which is the fix's recorded cost. |
 | `LimitsTest`, three tests of the ration of resolves | They counted the resolves that a gateway took. They now count those for which it asks the groups to keep a record, with the same limits, since [the others](bugs/a-full-cluster-lets-outcomes-expire-unasked.md) are answered too. | As strict for writers and admins, by a second person's reading: a fence that reaches the group shows more than a missing refusal did. It was looser for the identity that may write nothing, whose wide fences would have gone uncounted. That person has made it count all of them again, with the old limits. |
-| The simulation's `PartialCut` | It demanded a commit also of a transaction that the cut had held up for longer than outcomes are kept, which may be drawn as 1.5 s. A group must refuse such an id. The act now accepts that one refusal, if the id really is older than the retention, and demands a commit under a new id while the cut lasts. With the shipped retention it demands what it did. Seed 1053000436 no longer gets there, but 5 of 200 shifts of its cut did, after 1.6 to 1.8 s, and those now pass. | Not yet checked by a second person. |
-| `RejoiningTest.aWipedReplicaTakesALogThatIsLongerThanItsLimitAndNotKnownToBeCommitted` | Its two voters are now forced after one has lost its disk. It used to demand that they go on by themselves, which [could lose commits](bugs/one-of-two-voters-loses-its-disk.md). It still demands a commit and allows no loss, and still fails if a full log cannot grow. | Not yet checked by a second person. |
+| The simulation's `PartialCut` | It demanded a commit also of a transaction that the cut had held up for longer than outcomes are kept, which may be drawn as 1.5 s. A group must refuse such an id. The act now accepts that one refusal, if the id really is older than the retention, and demands a commit under a new id while the cut lasts. With the shipped retention it demands what it did. Seed 1053000436 no longer gets there, but 5 of 200 shifts of its cut did, after 1.6 to 1.8 s, and those now pass. | Sound, by a second person's reading. It excuses only that refusal, only with a shortened retention, and only for an id whose age it has measured. Each one must be made up for during the cut. A short retention no longer bounds the hold-up, which was never promised. |
+| `RejoiningTest.aWipedReplicaTakesALogThatIsLongerThanItsLimitAndNotKnownToBeCommitted` | Its two voters are now forced after one has lost its disk. It used to demand that they go on by themselves, which [could lose commits](bugs/one-of-two-voters-loses-its-disk.md). It still demands a commit and allows no loss, and still fails if a full log cannot grow. | Sound, by a second person's reading. The full log, the commit and the check against losses are the same, and `LostFilesTest` now demands the opposite of what was dropped. That it fails if a full log cannot grow was not tried again. |
 
 ## As strict
 

@@ -19,6 +19,8 @@ So it does not stand then. A safe way would have to copy its log to a voter with
 
 **Test.** `ForcingTest.aGroupStartsThoughItsOnlyLogIsANewcomers`, `suchAGroupFinishesItsMoveThoughTheNewcomerRestartsAtAnyMoment`, `oneOfTwoNewcomersThatHaveRunOnStartsTheGroup` and the simulation's `ForcingTest.aGroupGoesOnFromItsNewcomerWhenAllVotersHaveLostTheirDisks` failed before the fix.
 `aNewcomerDoesNotLeadBesideAVoterThatItCannotReach` fails if the wanted voters are assumed. 1,500 random runs with one or two newcomers, hidden voters, cuts, restarts and more forces lost nothing, and all ended their moves.
-`soDoesTheSecondIfTheFirstHasJustGotItsVote` is expected to fail. The Spin models have no forces. It was not tried on real servers.
+`soDoesTheSecondIfTheFirstHasJustGotItsVote` is expected to fail. The Spin models have no forces.
+
+**Review.** A tester emptied the disks of all voters on real servers as soon as the newcomer had applied its first entries, once with three replicas and once with one. Both times the newcomer took a vote after the force, and all 50 commits were kept. Two newcomers, and voters out of reach, were only read.
 
 **For users.** If two replicas of a group are moving, and all voters lose their data just after the first newcomer has got its vote, `force-rejoin` cannot start the group from the second one's copy; it starts only once that server's folder has been emptied.

@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** If that newcomer fails between the survey and the election, the group needs a second force, as it does for a voter.
 
 **Test.** `ForcingTest.votersWithOldLogsDoNotPassOverANewcomerThatHasMore`, which failed before the fix.
+
+**Review.** A tester put all three voters back from old copies on real servers as soon as the newcomer had applied its first entries, and restarted that too. The force went on from the newcomer, with all 50 commits. That was one run.

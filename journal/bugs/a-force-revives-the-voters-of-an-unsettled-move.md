@@ -14,4 +14,6 @@ The former voter led without the later commits, though running replicas had them
 **Cost.** If all replicas that hold those commits fail between the survey and the election, the group needs a second force, where it used to go on without them. If they answer the survey but the others cannot reach them, they must be stopped before that second force (`ForcingTest.aSurveyedReplicaWithMoreCommitsIsPassedOverOnlyByAForceThatFindsItStopped`). No encoding has changed, but a report's `Outage.floor` is no longer always zero.
 
 **Test.** `ForcingTest.norDoFormerVotersOfAMoveThatHasNotSettled` and `norDoesSuchAVoterIfItRestartsAfterTheOrder`, and the simulation's `ForcingTest.aFormerVoterDoesNotLeadBesideTheReplicaToWhichItsGroupHasMoved`. All three failed before the fix.
-It was not tried on real servers, and no second person has tried to break it.
+Its own story was not tried on real servers.
+
+**Review.** A tester read the change, and found no fault. Two forces under load on real servers, amid moves of shares, lost nothing, but they had no former voter.

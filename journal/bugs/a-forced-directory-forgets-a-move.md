@@ -14,3 +14,6 @@ If the source had freed its copy, the next move never ended. If the first move h
 **Cost.** If the directory and another group are both forced, that group stays unavailable until every group has had a leader. `status` names those that are awaited. Groups that were not forced do not wait. The directory has two more commands and a flag for each group, and `AskPiece` has a flag. At first a share that had left for a group which the directory has lost as well [was stuck](a-share-that-left-for-a-lost-group-is-stuck.md).
 
 **Test.** `ForgottenMoveTest`, all four of which failed before the fix. Three in ten runs of the act `ForcedMoves` now force the directory, and half of those a group as well. Without the fix, 23 of 100 runs of the act failed.
+
+**Review.** A tester ran ten rounds on real servers with one replica. In each, the directory went back to a copy from before up to 24 orders to move, and was forced out of all others' reach. In eight it could be given more such orders there, and in five of those, two groups that held shares were forced too. Every share kept all its commits.
+A force that loses other things than moves of shares did harm. One that had lost a drain stopped the target's server with the only copies of two groups, and `status` advised emptying it. One that had lost the fence of a resolved id let that id commit in a group which was added later. One that had lost a deletion left the share "being deleted" until it was deleted again.

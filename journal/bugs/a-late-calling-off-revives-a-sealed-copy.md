@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** None beyond the command that came with [the forgotten move](a-forced-directory-forgets-a-move.md).
 
 **Test.** `LostMoveTest.aLateWordThatTheMoveWasCalledOffTakesNoCommitFromItsTarget`, which failed before the fix.
+
+**Review.** A tester only read the change, and found no fault.

@@ -17,3 +17,5 @@ Reports: K15. Harm: broken promise. State: fixed.
 **Review.** A second person moved a busy share at two rates of writing, and with either leader killed, and no call failed. It broke when the request for the seal was lost for a minute: its repetition sealed the share with all of that minute's writes still to copy, and 86 calls failed. The target now makes an ordinary pass first. `LongMoveTest.aMoveFailsNoTransactionThoughTheRequestForItsSealIsLostForLong` failed before.
 
 A third person held the target's requests up for as long, and then delivered them. The first still sealed the share, and 88 calls failed. The source now judges the age of the pass too, and answers an old request with an ordinary pass. `LongMoveTest.aMoveFailsNoTransactionThoughTheRequestForItsSealIsDelayedForLong` failed before.
+
+A tester only read that last change, and found no fault.

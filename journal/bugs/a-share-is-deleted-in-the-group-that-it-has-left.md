@@ -13,4 +13,6 @@ On the other, a later `create` returned the same share, and a commit on it was c
 
 **Cost.** After a force of the directory, no deletion begins until every group has had a leader. The error names the groups that are awaited.
 
-**Test.** `ForgottenMoveTest.aShareIsNotDeletedInItsOldGroupWhileTheNewOneGivesItToACreator`, which failed before the fix. It was not tried on real servers.
+**Test.** `ForgottenMoveTest.aShareIsNotDeletedInItsOldGroupWhileTheNewOneGivesItToACreator`, which failed before the fix.
+
+**Review.** A tester tried three times on real servers to delete a share by a forced directory that was cut off from its groups. Each call failed, and named the groups that were awaited. A creator on the other side was not tried.

@@ -13,4 +13,6 @@ If there is none, `status` names the share, and it can be deleted. The wait is n
 
 **Cost.** What the lost group had committed to the share is part of the force's loss. Its servers stop and keep their files, as before. No encoding has changed, but `RecallMoves` does more.
 
-**Test.** The four stories of `ForgottenMoveTest` about a lost group. Three failed before the fix, and `aShareThatHasPassedThroughALostGroupIsNotTakenBackByItsFirst` fails without the wait. It was not tried on real servers.
+**Test.** The four stories of `ForgottenMoveTest` about a lost group. Three failed before the fix, and `aShareThatHasPassedThroughALostGroupIsNotTakenBackByItsFirst` fails without the wait.
+
+**Review.** A tester made a forced directory lose an added group on real servers, once, with one replica. A share that had passed through that group kept all its commits. `status` named the one that had stayed there, and it could be deleted.

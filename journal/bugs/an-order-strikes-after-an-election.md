@@ -15,3 +15,5 @@ One voter got no entries, lost that leader, and was then forced by the order tha
 
 **Test.** `TwinTest.anOrderDoesNotStrikeAfterItsReplicaHasHelpedToElectALeader`, which failed before the fix. It was not tried on real servers, and no second person has tried to break it.
 An order that arrives only after the vote, at a replica that never hears the new leader, knows no more than its survey. That is [a force on one side of a split](a-replaced-run-wakes-and-counts.md).
+
+**Review.** A tester only read the change, and found no fault.

@@ -24,3 +24,5 @@ It also fails for a group's shares if the version that the group has logged was 
 Groups now compare the number of forces first. A force may also lose a move, so that the ticket is noted in another group. So the question carries the directory's bookmark, and a leader of another history ignores it.
 `ForkedDirectoryTest.aGroupDoesNotVouchForAHistoryThatAForceHasLost` failed before each of these changes, though the second alone now passes it. It asks that gateway directly, as the story's own process had left it by then.
 Two further suspicions proved true, and are mended: [a force that has lost a move](a-share-is-deleted-in-the-group-that-it-has-left.md), and [a group on old disks](old-disks-vouch-for-a-share-that-is-being-deleted.md).
+
+A tester only read the comparison of forces and the bookmark, and found no fault.

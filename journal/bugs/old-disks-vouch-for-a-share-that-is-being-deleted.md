@@ -16,3 +16,5 @@ A first attempt looked only at the leader's own copy. That failed for a leader w
 **Cost.** Two small messages for each follower in each term, `AskVersion` and `Version`, which are new between servers. A leader vouches only from its first tick on, and not for a gateway that has yet to fetch what those servers had then.
 
 **Test.** `ForkedDirectoryTest.aGroupOnAnOldDiskDoesNotVouchForAShareWhoseDeletionItHadNoted` and the story after it, which failed before the fix. Both ask the gateway directly. It was not tried on real servers.
+
+**Review.** A tester only read the change, and found no fault.

@@ -14,3 +14,5 @@ An election fails if half of the voters are incomplete, but two voters were an e
 **Cost.** If either of the two loses its disk while both vote, the group now needs a force, though that may lose nothing. The survivor cannot tell whether the other had gone on alone.
 
 **Test.** `LostFilesTest.aSoleVotersPredecessorDoesNotGoOnWithItsEmptyDiskWithoutAForce`, which failed before the fix. `aSoleVotersMoveNeedsNoForceAfterALossOfPowerAtAnyMoment` holds that a newcomer which has kept its disk does not count as incomplete.
+
+**Review.** A tester repeated the reproduction on real servers, three times for a data group and once for the directory. Each time the group stayed stopped, though in one run another server was still starting at the last look. With its disk kept, it went on by itself and had every commit.

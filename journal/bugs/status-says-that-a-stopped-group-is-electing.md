@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A replica's report between servers has one more list.
 
 **Test.** `RemovingAServerTest.aGroupThatStopsDuringTheMoveIsNotSaidToBeElecting`, three cases of which failed before the fix.
+
+**Review.** A tester repeated the reproduction on real servers at two moments of the move. Both times `status` named the dead server and `force-rejoin`.
