@@ -22,3 +22,6 @@ The clients' protocol has `MayFallSilent`, and a process that runs bodies sends 
 **Review.** A second person put that expected failure [back](../changed-tests.md). The report speaks of any body of 10 s, and a Java process keeps its session through one.
 
 **Review.** A tester ran bodies of 13 and 23 s against a real server, begun at eleven kinds of moment. Without TLS all kept their sessions. With TLS, Node lost the session in 9 of 9 runs in which it had written to its socket in the same turn of the event loop: just after connecting, or beside a call with a shorter deadline. The notice then seems to wait in the stream until the body is over. Every call committed, and its body ran once. Browsers were not tried.
+That is now fixed. Over TLS, Node ends a write only when its event loop turns, so a notice that followed any other packet in the same turn stayed in the process until the body was over.
+If the socket still holds earlier bytes, bodies now wait for one turn of the loop, in their order. That happens only when a notice is due, and never in a browser. "A body waits until its notice has left a socket that is still busy with an earlier packet" failed before. The tester's cases now keep their sessions in 12 of 12 runs.
+On a link so full that the system takes no more bytes, the notice can still be late, and the process then connects again.

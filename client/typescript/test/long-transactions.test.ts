@@ -71,6 +71,39 @@ test('a process keeps its session through a body of over 10 s', async () => {
   expect(openSocket).not.toHaveBeenCalled();
 });
 
+test('a body waits until its notice has left a socket that is still busy with an earlier packet', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  await gateway.pulse();
+  gateway.finishesWritesLater = true;
+  const announcedMicros: (number | undefined)[] = [];
+  const body = () => void announcedMicros.push(gateway.sent('mayFallSilent').at(-1)?.micros);
+
+  for (const deadlineMs of [10_000, 60_000, 30_000]) void hawser.tryTransact(body, { deadlineMs });
+  await vi.advanceTimersByTimeAsync(1);
+
+  expect(announcedMicros).toEqual([10e6, 60e6, 60e6]);
+});
+
+test('the turns that a long transaction loses within its time do not lengthen its lease much', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  let id: TransactionId = '';
+  const rewrite = (tx: Transaction) => {
+    id = tx.id;
+    yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`);
+  };
+  void hawser.tryTransact(rewrite, { longRunning: { bodyMs: 2000, outline: rewrite } });
+  await gateway.pulse();
+
+  for (const turn of [1, 2, 3]) {
+    await gateway.grant(id, 7, turn, 10e6);
+    await gateway.deny(id, 'hot', 7, 0, turn);
+  }
+
+  const leasesMicros = gateway.sent('askTurn').map(({ leaseMicros }) => leaseMicros);
+  expect(leasesMicros).toHaveLength(4);
+  expect(Math.max(...leasesMicros)).toBeLessThan(2.5e6);
+});
+
 test('one that is longer than the operator allows is refused without running', async () => {
   const { planner, increment } = await plannerWithAHotNumber('longer');
   const body = vi.fn();

@@ -87,6 +87,7 @@ export class Connection {
   #hasOverloadToReport = false;
   /** What the gateway has been told since the last probe. */
   #announcedSilenceMs = 0;
+  #heldAnnouncement: Promise<void> | undefined;
   #sessionToken = '';
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
@@ -322,13 +323,18 @@ export class Connection {
     this.#hasOverloadToReport = true;
   }
 
-  /** Must be called before the application gets the only thread for up to so long, or the gateway could take the process for dead. */
-  announceSilence(ms: number): void {
+  /**
+   * Must be called before the application gets the only thread for up to so long, or the gateway could take the process for dead.
+   * If it returns a promise, the notice has yet to leave: wait for that and call again, since a probe may end the notice meanwhile.
+   */
+  announceSilence(ms: number): Promise<void> | undefined {
     const allowedMs = Math.min(ms, LONGEST_ANNOUNCED_SILENCE_MS);
-    if (!this.#session?.isWelcomed || allowedMs <= this.#announcedSilenceMs) return;
+    if (!this.#session?.isWelcomed || allowedMs <= this.#announcedSilenceMs) return this.#heldAnnouncement;
     this.#announcedSilenceMs = allowedMs;
     this.send({ kind: 'mayFallSilent', micros: Math.ceil(allowedMs * 1000) });
-    this.#session.flush();
+    const held = this.#session.flushBeforeSilence();
+    this.#heldAnnouncement ??= held?.then(() => (this.#heldAnnouncement = undefined));
+    return this.#heldAnnouncement;
   }
 
   /** Sends a probe ahead of the next tick, for a caller that waits for a fresh view. */

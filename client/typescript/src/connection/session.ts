@@ -9,6 +9,9 @@ const FULL_PACKET_BYTES = 256 << 10;
 const SLOW_WATCHERS_MS = 8;
 const GATHERING_MS = 5;
 
+/** Only Node has it. A browser needs none, as its sockets do not depend on the page's thread. */
+type Immediates = { setImmediate?: (task: () => void) => unknown };
+
 export interface SessionListener {
   /** Returns the session's first message. */
   hello(): Uint8Array;
@@ -84,6 +87,17 @@ export class Session {
     const packet = this.#outbox.finish();
     this.#outbox = new Writer();
     this.socket.send(packet);
+  }
+
+  /**
+   * Flushes, and returns what to wait for if the packet cannot leave before the event loop has turned. Over TLS, Node ends each write
+   * only then, and keeps any further one back.
+   */
+  flushBeforeSilence(): Promise<void> | undefined {
+    const isBusy = (this.socket.bufferedAmount ?? 0) > 0;
+    this.flush();
+    const { setImmediate } = globalThis as Immediates;
+    return isBusy && setImmediate ? new Promise((resume) => setImmediate(resume)) : undefined;
   }
 
   #onPacket(packet: Uint8Array): void {

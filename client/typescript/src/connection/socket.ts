@@ -1,6 +1,7 @@
 /** As much of a WebSocket as the client needs. A browser's fits, and so does that of the package `ws`. */
 export interface Socket {
   binaryType: string;
+  readonly bufferedAmount?: number;
   addEventListener(type: 'open' | 'close' | 'error', listener: () => void): void;
   addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
   send(packet: Uint8Array<ArrayBuffer>): void;

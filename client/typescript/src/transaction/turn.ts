@@ -26,7 +26,8 @@ export class Turn {
   #number = 0;
   #turnsUsed = 0;
   #wasUsedByLastAttempt = false;
-  #neededMs = 0;
+  #bodyMs = 0;
+  #wayMs = 0;
   #limitMs = Infinity;
   #lostInView = 0n;
   #hurriedTo = 0;
@@ -65,7 +66,8 @@ export class Turn {
     this.#lostOn = firstDistinct([...blamed, ...stillUsed], most);
     this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
     const { roundTripMs } = this.calls.connection.probes;
-    this.#neededMs = TUNING.spareLeaseMs + Math.max(this.longMs, 2 * runMs) + 2 * roundTripMs;
+    this.#bodyMs = Math.max(this.longMs, 2 * runMs);
+    this.#wayMs = TUNING.spareLeaseMs + 2 * roundTripMs;
     this.#lostInView = BigInt(this.calls.views.latest.time);
     this.#way = bytes <= MAX_SHORTCUT_BYTES ? { share, key } : undefined;
     this.#hotKey = this.calls.shortcuts.hotKeyOf(lost);
@@ -153,8 +155,11 @@ export class Turn {
 
   #send(): void {
     this.state = 'asked';
-    // Losing under a turn means that the lease was too short. The gateway sets the limit.
-    const leaseMicros = Math.ceil(1000 * Math.min(this.#neededMs * 2 ** this.#turnsUsed, FOR_EVER_MS));
+    // Losing under a turn mostly means that the lease was too short. But a move of the share or a new leader does it too, so
+    // the time of a long body, which others would feel, grows only as it is measured. The gateway sets the limit.
+    const growth = 2 ** this.#turnsUsed;
+    const leaseMs = this.longMs > 0 ? this.#bodyMs + growth * this.#wayMs : growth * (this.#bodyMs + this.#wayMs);
+    const leaseMicros = Math.ceil(1000 * Math.min(leaseMs, FOR_EVER_MS));
     const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
     const { id, rank, label } = this;
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);

@@ -32,6 +32,8 @@ export class ScriptedGateway {
   /** What the process has sent in the current session. */
   packets: Uint8Array[] = [];
   bytesSent = 0;
+  /** Whether sockets act as Node's do over TLS: a packet that follows another in one turn of the event loop leaves at its end. */
+  finishesWritesLater = false;
   #listeners = new Map<string, (event: { data: unknown }) => void>();
 
   /** Connects a process that has the empty shares `yard` (1) and `ship` (2) open at time 100. */
@@ -233,8 +235,8 @@ export class ScriptedGateway {
     );
   }
 
-  grant(id: TransactionId, rank: number): Promise<void> {
-    return this.#say(writeId(new Writer().byte(11), id).varint(1).varint(rank).varint(1_000_000));
+  grant(id: TransactionId, rank: number, turn = 1, limitMicros = 1_000_000): Promise<void> {
+    return this.#say(writeId(new Writer().byte(11), id).varint(turn).varint(rank).varint(limitMicros));
   }
 
   refuse(id: TransactionId): Promise<void> {
@@ -269,10 +271,23 @@ export class ScriptedGateway {
 
   #accept(): Socket {
     const [listeners, packets] = [(this.#listeners = new Map()), (this.packets = [] as Uint8Array[])];
+    let unfinished: Uint8Array[] = [];
+    const send = (packet: Uint8Array) => {
+      if (this.finishesWritesLater && unfinished.push(packet) > 1) return;
+      packets.push(packet);
+      if (unfinished.length === 0) return;
+      setImmediate(() => {
+        packets.push(...unfinished.slice(1));
+        unfinished = [];
+      });
+    };
     return {
       binaryType: '',
+      get bufferedAmount() {
+        return unfinished.reduce((bytes, packet) => bytes + packet.length, 0);
+      },
       addEventListener: (type: string, listener: unknown) => void listeners.set(type, listener),
-      send: (packet) => void packets.push(packet),
+      send,
       close: () => {},
     };
   }
