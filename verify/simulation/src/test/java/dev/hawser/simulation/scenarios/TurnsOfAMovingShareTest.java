@@ -18,9 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** A long transaction has its turn on a key of {@code share0}, which moves away from group 1. */
 class TurnsOfAMovingShareTest {
@@ -44,7 +44,10 @@ class TurnsOfAMovingShareTest {
             rewrite(planner, tx);
             if (leasesMicros.size() <= 3) {
                 operator.loop().execute(() -> order(2 + leasesMicros.size() % 2));
-                operator.loop().schedule(Micros.ofMillis(600), () -> quick.client.hawser().runAsync(other -> rewrite(quick, other)));
+                operator.loop()
+                        .schedule(
+                                Micros.ofMillis(600),
+                                () -> quick.client.hawser().runAsync(other -> rewrite(quick, other)));
                 planner.thinkMillis(900);
             }
         });

@@ -13,6 +13,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane.Fenced;
+import dev.hawser.server.peers.ToLane.Finding;
 import dev.hawser.server.safety.Findings;
 import dev.hawser.server.safety.Findings.Outcome;
 import java.util.ArrayDeque;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * unknown at once. They all share a round of the directory, and as many as fit easily in a batch are then pursued together,
  * so a pile takes a few rounds however slow those are, and the groups keep room for the commits that follow it.
  *
+ * <p>A commit is final without any fence. So while the directory keeps an id waiting, the groups are asked whether they have one.
+ *
  * <p>An adoption goes the same way, but its fences let the adopter's attempts through. It succeeds where a resolution
  * would say <em>nothing written</em>.
  */
@@ -40,6 +43,8 @@ public final class Resolver {
     /** More than this are asked about more rarely, as repeats would feed the very delay that causes them. */
     private static final int MAX_REPEATS_PER_PERIOD = 256;
 
+    private static final int MAX_SOUGHT_PER_TICK = 128;
+
     /** Adopters ask this group before the others. If two asked all at once, each could get some, and both would fail. */
     private static final int ARBITER = 1;
 
@@ -48,6 +53,9 @@ public final class Resolver {
     private final Catalog catalog;
     private final Digests digests;
     private final Map<Question, Inquiry> inquiries = new HashMap<>();
+
+    /** Those that wait for the directory, in the order in which the groups were last asked about them. */
+    private final Set<Inquiry> atDirectory = new LinkedHashSet<>();
 
     /** Those that the directory has fenced, and that wait to be pursued. */
     private final Deque<Inquiry> waiting = new ArrayDeque<>();
@@ -81,7 +89,11 @@ public final class Resolver {
         Inquiry inquiry = inquiries.computeIfAbsent(question, unused -> new Inquiry(question, isWide));
         inquiry.answers.add(answer);
         if (inquiry.answers.size() == 1) {
-            catalog.fence(question.id(), routes.loop(), Answer.of(inquiry::onFencedInDirectory, inquiry::fail));
+            atDirectory.add(inquiry);
+            catalog.fence(
+                    question.id(),
+                    routes.loop(),
+                    Answer.of(inquiry::onFencedInDirectory, inquiry::onRefusedByDirectory));
         }
     }
 
@@ -106,10 +118,24 @@ public final class Resolver {
                 routes.silence().repeatMicros() * pursued.size() / MAX_REPEATS_PER_PERIOD);
         List.copyOf(pursued).forEach(inquiry -> inquiry.tick(repeatMicros));
         long nowMicros = routes.loop().nowMicros();
+        findCommits(nowMicros);
         while (!waiting.isEmpty()
                 && nowMicros - waiting.element().startedAtMicros
                         >= routes.silence().patienceMicros()) {
             waiting.remove().fail(new Problem(Problem.Code.UNAVAILABLE, "too many ids are being resolved"));
+        }
+    }
+
+    private void findCommits(long nowMicros) {
+        List<Inquiry> due = atDirectory.stream()
+                .limit(MAX_SOUGHT_PER_TICK)
+                .filter(inquiry ->
+                        nowMicros - inquiry.askedAtMicros >= routes.silence().repeatMicros())
+                .toList();
+        for (Inquiry inquiry : due) {
+            atDirectory.remove(inquiry);
+            atDirectory.add(inquiry);
+            inquiry.findCommit();
         }
     }
 
@@ -139,9 +165,26 @@ public final class Resolver {
             this.isWide = isWide;
             this.id = question.id();
             this.adopter = question.adopter();
+            askedAtMicros = routes.loop().nowMicros();
+        }
+
+        void findCommit() {
+            askedAtMicros = routes.loop().nowMicros();
+            for (int group = 1; group <= catalog.groupCount(); group++) {
+                routes.send(group, new ToGroup.FindCommit(routes.lane(), question));
+            }
+        }
+
+        void onRefusedByDirectory(Problem problem) {
+            if (atDirectory.remove(this)) {
+                fail(problem);
+            }
         }
 
         void onFencedInDirectory(int groupCount) {
+            if (!atDirectory.remove(this)) {
+                return;
+            }
             boolean predatesCluster = groupCount == Catalog.OF_A_REPLACED_CLUSTER || id.birth() < catalog.startTime();
             findings = new Findings(groupCount, predatesCluster);
             startedAtMicros = routes.loop().nowMicros();
@@ -160,6 +203,12 @@ public final class Resolver {
         }
 
         void take(Fenced fenced) {
+            if (fenced.finding() == Finding.COMMITTED && atDirectory.remove(this)) {
+                // One commit settles it, however many groups there are.
+                findings = new Findings(fenced.group(), false);
+                startedAtMicros = routes.loop().nowMicros();
+                pursued.add(this);
+            }
             if (!pursued.contains(this) || !Objects.requireNonNull(findings).add(fenced)) {
                 return;
             }
