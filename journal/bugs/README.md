@@ -70,6 +70,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
+| [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
 | [A Java watcher is told that a commit added a key which it changed](a-watcher-takes-a-closing-share-for-new.md) | none | wrong answer | fixed |
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
@@ -92,6 +93,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | partly fixed |
+| [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
 | [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
@@ -104,8 +106,10 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Opens are never refused, and can fill a gateway](opens-fill-a-gateway.md) | K28 | crash | fixed |
 | [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
+| [Gateways on slow links each pin an old copy in a share's leader](slow-gateways-pin-old-copies-in-a-leader.md) | none | crash | fixed |
 | [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
+| [The directory is in no account of the heap](the-directory-is-not-counted.md) | none | crash | fixed |
 | [Reading records with unknown fields fills the client's heap](unknown-fields-fill-the-heap.md) | C7 L3 | crash | fixed |
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
@@ -128,6 +132,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A force cannot start a group whose only log is a newcomer's](a-force-cannot-start-from-a-newcomer.md) | none | hang | partly fixed |
 | [A force whose order misses a replica leaves its group stopped](a-force-that-misses-a-replica.md) | none | hang | fixed |
 | [A gateway waits for ever for a share in a group that has lost all trace of it](a-gateway-waits-for-a-group-that-lost-a-share.md) | none | hang | fixed |
+| [A large commit sets off elections](a-large-commit-sets-off-elections.md) | none | hang | fixed |
 | [A large share with deletes never finishes its move](a-large-share-never-finishes-its-move.md) | K14 S8 | hang | fixed |
 | [A founder that comes late to its group counts as a lost disk](a-late-founder-counts-as-a-lost-disk.md) | found while checking the fixes for K6 and R3 | hang | fixed |
 | [A leader restarts itself for ever if the library's snapshot falls inside a long command](a-leader-restarts-itself-for-ever.md) | R13 | hang | fixed |
@@ -155,6 +160,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
+| [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
 | [A process waits for minutes beside a store that it can reach](slow-search-for-a-reachable-server.md) | K9 P9 | hang | fixed |
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
@@ -170,6 +176,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A move fails the writers of a busy share](a-move-fails-the-writers-of-a-busy-share.md) | K15 | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
+| [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | open |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
@@ -177,6 +184,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
 | [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | partly fixed |
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
+| [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | none | broken promise | open |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
@@ -193,10 +201,12 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34 | broken promise | partly fixed |
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
 | [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
+| [`resolve` says unknown while the directory is down](resolve-needs-the-directory.md) | none | broken promise | partly fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
+| [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [After widening to `BigDecimal`, old programs read nothing](widened-number-cannot-be-read.md) | C16 | broken promise | fixed |
