@@ -16,3 +16,4 @@ The passes of a move are still frozen. A target that began a new pass used to le
 **Cost.** `CopyChunk` has two more fields.
 
 **Test.** `BoundedMemoryTest.gatewaysOnSlowLinksDoNotEachPinAnOldCopyInTheLeaderAndAllGetTheirsWhileItChanges` had 8.8 MB live in a heap of 8 MB before the fix. It also compares what each gateway ends up with. Random runs draw chunks down to one object. The replacing of passes has no test of its own.
+The tester's script was run again once, with G1. The leader stayed under 260 MB, as its followers did, and kept its lead.

@@ -20,6 +20,11 @@ public interface StateMachine {
         return Long.MAX_VALUE;
     }
 
+    /** Returns by how much its log may grow beyond its usual length while a follower fetches a checkpoint. */
+    default long roomForLongerLog() {
+        return Long.MAX_VALUE;
+    }
+
     /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
     Checkpoint checkpoint();
 

@@ -223,6 +223,15 @@ public final class Heap {
         return part(LOGS_PERCENT) / Math.max(1, useByReplica.size());
     }
 
+    /** Returns how much longer a log may grow for a follower. All of a server's groups may have one, so they share the room by their sizes. */
+    public long roomForLongerLog(int group) {
+        long freeBytes = Math.max(0, part(WORK_PERCENT) - report().dataBytes);
+        Use own = useByReplica.getOrDefault(group, new Use(0, 0));
+        double ownBytes = roomForEachLog() + own.objectBytes + own.historyBytes;
+        double allBytes = part(LOGS_PERCENT) + sum(Use::objectBytes) + sum(Use::historyBytes);
+        return (long) (freeBytes * ownBytes / Math.max(1, allBytes));
+    }
+
     /** Returns how much of its feed each replica may keep. */
     public long roomForEachFeed() {
         return part(FEEDS_PERCENT) / Math.max(1, useByReplica.size());

@@ -140,6 +140,11 @@ final class RoundTimer implements StateMachine {
     }
 
     @Override
+    public long roomForLongerLog() {
+        return machine.roomForLongerLog();
+    }
+
+    @Override
     public long droppedBytes() {
         return machine.droppedBytes();
     }

@@ -134,8 +134,7 @@ final class Checkpointer {
     /** Returns what part of the log an entry fills, if the log may grow as far as it does for a follower that is fetching. */
     double shareOfLog(Entry entry) {
         return Math.max(
-                1.0 / context.settings.checkpointEntries(),
-                (double) entry.sizeBytes() / (SERVING_LOG_FACTOR * thresholdBytes()));
+                1.0 / context.settings.checkpointEntries(), (double) entry.sizeBytes() / servingThresholdBytes());
     }
 
     /** Notes that a checkpoint's file is damaged, and tells whether that is news. */
@@ -190,7 +189,7 @@ final class Checkpointer {
             return true;
         }
         if (context.listenedMicros() < servingUntilMicros && !spoiled) {
-            return logBytes() >= SERVING_LOG_FACTOR * thresholdBytes();
+            return logBytes() >= servingThresholdBytes();
         }
         long freeableBytes = logBytes() + machine.droppedBytes() - droppedBytesAtNewest;
         return wanted || entries >= fraction * maxEntries || freeableBytes >= fraction * thresholdBytes();
@@ -231,6 +230,12 @@ final class Checkpointer {
 
     private long thresholdBytes() {
         return Math.max(Math.min(context.settings.checkpointLogBytes(), machine.roomForLog()), newest.sizeBytes() / 2);
+    }
+
+    /** If the heap has little room, a follower is overtaken sooner, and the leader then slows its log for it. */
+    private long servingThresholdBytes() {
+        long usualBytes = thresholdBytes();
+        return usualBytes + Math.min((SERVING_LOG_FACTOR - 1) * usualBytes, machine.roomForLongerLog());
     }
 
     private double drawFraction() {

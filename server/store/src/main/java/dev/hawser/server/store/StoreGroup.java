@@ -241,6 +241,11 @@ public final class StoreGroup {
         }
 
         @Override
+        public long roomForLongerLog() {
+            return context.heap().roomForLongerLog(context.group());
+        }
+
+        @Override
         public long droppedBytes() {
             return droppedBytesOfEarlierStates + state.droppedBytes();
         }

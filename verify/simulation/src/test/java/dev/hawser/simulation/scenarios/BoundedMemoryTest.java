@@ -11,6 +11,7 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -249,6 +250,39 @@ class BoundedMemoryTest {
 
         story.passMillis(25_000);
         assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void theLogThatIsKeptForAFollowerWhichFetchesACheckpointFits() {
+        Shape plain = Shape.plain(3, 3, 1);
+        ReplicationSettings longLogs = ReplicationSettings.defaults().withSizes(1 << 20, 512 << 10);
+        var story = new Scenario(with(plain, plain.store(), longLogs.withCheckpointsAfter(32 << 20, 1_000)));
+        story.cluster.stores().forEach(store -> shrinkHeap(story, store));
+        SimulatedClient office = story.connect();
+        SimulatedServer leader = story.leaderOf("share0");
+        SimulatedServer follower = story.cluster.server(leader.id() % 3 + 1);
+        follower.kill();
+        for (int round = 0; round < 50; round++) {
+            int first = round % 24 * 100;
+            run(story, office, tx -> fill(office, tx, "share0", first, 100));
+        }
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) ->
+                        to.server() != follower.id() || to.kind() != Mailbox.Kind.RAFT || parcel.length < 50_000);
+        follower.start();
+        story.passMillis(3_000);
+
+        long mostBytes = 0;
+        for (int round = 0; round < 100; round++) {
+            int first = round % 24 * 100;
+            assertThat(run(story, office, tx -> fill(office, tx, "share0", first, 100)))
+                    .isInstanceOf(Outcome.Committed.class);
+            mostBytes = Math.max(mostBytes, leader.liveBytes());
+        }
+        assertThat(mostBytes).as("beside 2.4 MB of data").isLessThan(HEAP_BYTES);
+        mend.run();
+        story.cluster.awaitReady();
     }
 
     @Test
