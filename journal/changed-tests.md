@@ -114,3 +114,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | Not yet checked by a second person. |
 | `WatchersTest.aCommitThatWasInDoubtIsGivenWholeAndOnce` | Another commit's abort now comes in a frame before the commit's first half, and not in the same one. An abort [is now a catch-up](bugs/a-watcher-keeps-a-container-twice.md), which would take the held-back commit with it. The demands are the same. | Not yet checked by a second person. |
 | The simulation's `Watch` | It also keeps two copies, one from `changes` and one from `commits()`, which must agree with each snapshot, doubts included. It draws nothing from the dice. The judges of the audit, torture and bench are unchanged, but see a few more catch-ups, in which no commits are named. | Not yet checked by a second person. |
+| `NettyMeshTest.aSecondServerWithOneId…` and `aServerThatWasReplacedWhilePaused…` | The server that judges the twins now knows its cluster, since one that does not [ends nobody](bugs/two-clusters-servers-pass-for-twins.md). The demands are the same. | Not yet checked. |

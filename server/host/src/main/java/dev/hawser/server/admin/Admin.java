@@ -15,6 +15,7 @@ import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
+import dev.hawser.server.safety.Findings;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Rooms;
 import java.util.List;
@@ -92,7 +93,7 @@ public final class Admin {
             case "move" -> move(order, call);
             case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
             case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
-            case "grow" -> grow(directory.layout(), order.groups(), call);
+            case "grow" -> grow(directory, order.groups(), call);
             case "force-rejoin" -> forceRejoin(directory.layout(), order.group(), call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
@@ -137,7 +138,8 @@ public final class Admin {
     }
 
     /** A new group needs most of its founders to start, and until it has, no id can be resolved. */
-    private void grow(Layout layout, int groups, Call call) {
+    private void grow(Directory directory, int groups, Call call) {
+        Layout layout = directory.layout();
         Refusal.unless(groups >= 1, "say how many groups there should be");
         List<Integer> down = layout.activeStores().stream()
                 .filter(store -> !control.paths().takesReplicas(store))
@@ -155,6 +157,10 @@ public final class Admin {
                     Problem.Code.INVALID,
                     "servers %s have no room for that many replicas; raise their 'memory', or add stores"
                             .formatted(tooSmall)));
+        } else if (directory.history().forces() > 0 && control.paths().leaderOf(Findings.WITNESS) == null) {
+            command = new Command.Refuse(new Problem(
+                    Problem.Code.INVALID,
+                    "the directory has been forced, so groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
     }

@@ -48,7 +48,7 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
         }
         onAdmitted.run();
         var unused = mesh.runs()
-                .claim(heard.from(), heard.run())
+                .claim(heard.from(), heard.run(), answer.clusterId() != 0)
                 .thenAcceptAsync(
                         verdict -> {
                             switch (verdict) {

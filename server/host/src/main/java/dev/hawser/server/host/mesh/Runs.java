@@ -37,7 +37,7 @@ final class Runs {
     enum Verdict {
         ADMITTED,
         TWIN,
-        /** A third run is being looked into. */
+        /** A third run is being looked into, or the run that has the id may be of another cluster. */
         TRY_AGAIN
     }
 
@@ -59,8 +59,12 @@ final class Runs {
         seat(server).run = run;
     }
 
-    /** Judges a run that has greeted. All of its connections share one inquiry. */
-    synchronized CompletableFuture<Verdict> claim(int server, long run) {
+    /**
+     * Judges a run that has greeted. All of its connections share one inquiry.
+     *
+     * @param knowsCluster whether this server knows its cluster. Until then the servers of any cluster answer it, so it finds no twins.
+     */
+    synchronized CompletableFuture<Verdict> claim(int server, long run, boolean knowsCluster) {
         Seat seat = seat(server);
         if (seat.run == NONE || seat.run == run) {
             seat.run = run;
@@ -71,13 +75,14 @@ final class Runs {
             // An answer to a question that was asked before this run began would prove nothing against it.
             return open.claimant() == run ? open.verdict() : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
         }
-        CompletableFuture<Verdict> verdict = asker.ask(server).thenApply(answering -> judge(seat, run, answering));
+        Verdict ifTaken = knowsCluster ? Verdict.TWIN : Verdict.TRY_AGAIN;
+        CompletableFuture<Verdict> verdict = asker.ask(server).thenApply(answering -> judge(seat, run, answering, ifTaken));
         seat.inquiry = new Inquiry(run, verdict);
         return verdict;
     }
 
-    private synchronized Verdict judge(Seat seat, long claimant, long answering) {
+    private synchronized Verdict judge(Seat seat, long claimant, long answering, Verdict ifTaken) {
         seat.run = answering == NONE ? claimant : answering;
-        return seat.run == claimant ? Verdict.ADMITTED : Verdict.TWIN;
+        return seat.run == claimant ? Verdict.ADMITTED : ifTaken;
     }
 }

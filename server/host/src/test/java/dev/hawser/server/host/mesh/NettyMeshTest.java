@@ -263,7 +263,26 @@ class NettyMeshTest {
     }
 
     @Test
+    void aServerWithoutAClusterDoesNotTakeTwoClustersServersForTwins() throws Exception {
+        open(two, 0);
+        one.mesh.joinCluster(0xB);
+        sendUntilDelivered();
+
+        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 77, 2, 0, "127.0.0.1:1"))).isEmpty();
+
+        two.mesh.joinCluster(0xA);
+        try (var live = new Endpoint(1, Map.of("seeds.2", two.address()))) {
+            live.mesh.joinCluster(0xA);
+            while (delivered.stream().noneMatch(delivery -> delivery.message().length == 2)) {
+                live.mesh.send(group(2, 0), new byte[2]);
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
     void aSecondServerWithOneIdIsNeverHeardAndIsToldToEnd() throws Exception {
+        two.mesh.joinCluster(0xA);
         open(two, 0);
         sendUntilDelivered();
 
@@ -278,6 +297,7 @@ class NettyMeshTest {
 
     @Test
     void aServerThatWasReplacedWhilePausedIsNoLongerHeard() throws Exception {
+        two.mesh.joinCluster(0xA);
         open(two, 0);
         sendUntilDelivered();
         var paused = new CompletableFuture<Void>().completeOnTimeout(null, 50, TimeUnit.SECONDS);

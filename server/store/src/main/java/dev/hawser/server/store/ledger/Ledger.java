@@ -32,12 +32,18 @@ public final class Ledger {
 
     private final Map<Origin, OriginLog> logs = new HashMap<>();
     private final Map<Integer, Long> fencedThroughByOwner = new TreeMap<>();
+    private long fencedThrough;
     private long floor;
     private long longFloor;
     private long heldBytes;
 
     public long floor() {
         return floor;
+    }
+
+    /** Returns the highest birth among the ids that were ever to be fenced or adopted here. */
+    public long fencedThrough() {
+        return fencedThrough;
     }
 
     /** Returns about how much of the heap it takes. */
@@ -130,6 +136,7 @@ public final class Ledger {
     }
 
     public void recordFence(TxId id) {
+        fencedThrough = Math.max(fencedThrough, id.birth());
         boolean alreadyShut = id.birth() < floor
                 || isBehindWideFence(id)
                 || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
@@ -139,6 +146,7 @@ public final class Ledger {
     }
 
     public void recordWideFence(int owner, long birth) {
+        fencedThrough = Math.max(fencedThrough, birth);
         if (birth >= floor) {
             fencedThroughByOwner.merge(owner, birth, Math::max);
         }
@@ -150,6 +158,7 @@ public final class Ledger {
 
     /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
     public void recordAdoption(TxId id, long adopter) {
+        fencedThrough = Math.max(fencedThrough, id.birth());
         if (id.birth() >= floor
                 && !isBehindWideFence(id)
                 && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
@@ -181,7 +190,7 @@ public final class Ledger {
         Deque<OriginLog.Piece> pieces = new ArrayDeque<>();
         logs.forEach((origin, log) -> pieces.addAll(log.freeze(origin)));
         byte[] floors =
-                new ByteWriter().writeVarint(floor).writeVarint(longFloor).toArray();
+                new ByteWriter().writeVarint(floor).writeVarint(longFloor).writeVarint(fencedThrough).toArray();
         List<Map.Entry<Integer, Long>> wideFences = List.copyOf(new TreeMap<>(fencedThroughByOwner).entrySet());
         return new Iterator<>() {
             private boolean started;
@@ -212,6 +221,7 @@ public final class Ledger {
     public void load(ByteReader chunk) {
         floor = chunk.readVarint();
         longFloor = chunk.readVarint();
+        fencedThrough = chunk.readVarint();
         for (int fences = chunk.readInt(); fences > 0; fences--) {
             fencedThroughByOwner.put(chunk.readInt(), chunk.readVarint());
         }

@@ -149,6 +149,11 @@ public final class GroupState {
         return deletionVersion;
     }
 
+    /** See {@link Ledger#fencedThrough}. */
+    public long fencedThrough() {
+        return ledger.fencedThrough();
+    }
+
     /** Tells whether a share has been deleted, and no commit is still on its way into it. That is final. */
     public boolean hasEnded(int share) {
         return deleted.contains(share) && !undecided.hasWriterOf(share);

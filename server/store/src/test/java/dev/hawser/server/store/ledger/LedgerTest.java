@@ -159,6 +159,22 @@ class LedgerTest {
         assertThat(restored.heldBytes()).isZero();
     }
 
+    @Test
+    void theHighestFencedBirthOutlastsItsRecordAndACheckpoint() {
+        ledger.recordFence(id(10));
+        assertThat(ledger.fencedThrough()).isEqualTo(10);
+        ledger.recordAdoption(id(20), 5);
+        assertThat(ledger.fencedThrough()).isEqualTo(20);
+        ledger.recordWideFence(1, 30);
+        ledger.recordFence(id(15));
+        ledger.raiseFloors(100, 100);
+
+        var restored = new Ledger();
+        ledger.chunks(1000).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+
+        assertThat(restored.fencedThrough()).isEqualTo(30);
+    }
+
     private void commit(long birth, long time, long heardThrough) {
         ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time);
     }
