@@ -15,9 +15,9 @@ import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
-import dev.hawser.server.safety.Findings;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Rooms;
+import dev.hawser.server.safety.Findings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -158,9 +158,10 @@ public final class Admin {
                     "servers %s have no room for that many replicas; raise their 'memory', or add stores"
                             .formatted(tooSmall)));
         } else if (directory.history().forces() > 0 && control.paths().leaderOf(Findings.WITNESS) == null) {
-            command = new Command.Refuse(new Problem(
-                    Problem.Code.INVALID,
-                    "the directory has been forced, so groups can be added only while group 1 has a leader; see 'hawser status'"));
+            command = new Command.Refuse(
+                    new Problem(
+                            Problem.Code.INVALID,
+                            "the directory has been forced, so groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
     }

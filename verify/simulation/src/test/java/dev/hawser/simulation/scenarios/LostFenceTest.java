@@ -37,8 +37,10 @@ class LostFenceTest {
         List<Integer> lost = List.of(
                 voters.stream().filter(votersOf(1)::contains).findFirst().orElseThrow(),
                 voters.stream().filter(votersOf(2)::contains).findFirst().orElseThrow());
-        SimulatedServer behind = story.cluster.server(
-                voters.stream().filter(voter -> !lost.contains(voter)).findFirst().orElseThrow());
+        SimulatedServer behind = story.cluster.server(voters.stream()
+                .filter(voter -> !lost.contains(voter))
+                .findFirst()
+                .orElseThrow());
         behind.cutPower();
         story.passMillis(2_000);
 
@@ -98,7 +100,10 @@ class LostFenceTest {
     }
 
     private List<Integer> votersOf(int group) {
-        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class).groups().get(group).wanted();
+        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class)
+                .groups()
+                .get(group)
+                .wanted();
     }
 
     private String admin(String command, Order order) {

@@ -32,9 +32,6 @@ public final class DirectoryCopy {
     private static final String FORKED =
             "of another history of the directory. Some servers have been started from old disks. See 'Two histories'"
                     + " in docs/operations.md";
-    private static final String LEFT_BEHIND =
-            "that the directory was forced to go on without some versions. Copy its data folder if you want to"
-                    + " keep those, and start it with an empty one";
 
     private final int self;
     private final Loop loop;
@@ -160,7 +157,7 @@ public final class DirectoryCopy {
         } else if (isAhead || holdsTheSameReplicas(known, decoded)) {
             replace(decoded);
         } else {
-            stop(other, from, LEFT_BEHIND);
+            stop(other, from, leftBehind(known));
         }
     }
 
@@ -181,7 +178,7 @@ public final class DirectoryCopy {
             stop(other, from, FORKED);
         } else if (relation == History.Relation.FORCED
                 && holdsReplicaOf(known.layout().group(Directory.GROUP))) {
-            stop(other, from, LEFT_BEHIND);
+            stop(other, from, leftBehind(known));
         }
         return fork == null && (relation == History.Relation.AHEAD || relation == History.Relation.FORCED);
     }
@@ -212,6 +209,19 @@ public final class DirectoryCopy {
 
     private boolean holdsReplicaOf(GroupEntry group) {
         return group.holders().contains(self) || group.leaving().contains(self);
+    }
+
+    private String leftBehind(Directory lost) {
+        List<Integer> groups = lost.layout().groups().stream()
+                .filter(group -> group.number() != Directory.GROUP && holdsReplicaOf(group))
+                .map(GroupEntry::number)
+                .toList();
+        String advice = groups.isEmpty()
+                ? "Copy its data folder if you want to keep those, and start it with an empty one"
+                : ("It may have the only copy of groups %s. Start it with an empty folder only if each of those has a"
+                                + " leader without it. See 'Two histories' in docs/operations.md")
+                        .formatted(groups);
+        return "that the directory was forced to go on without some versions. " + advice;
     }
 
     private void replace(Directory directory) {

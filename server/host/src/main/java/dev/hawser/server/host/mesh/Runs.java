@@ -76,7 +76,8 @@ final class Runs {
             return open.claimant() == run ? open.verdict() : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
         }
         Verdict ifTaken = knowsCluster ? Verdict.TWIN : Verdict.TRY_AGAIN;
-        CompletableFuture<Verdict> verdict = asker.ask(server).thenApply(answering -> judge(seat, run, answering, ifTaken));
+        CompletableFuture<Verdict> verdict =
+                asker.ask(server).thenApply(answering -> judge(seat, run, answering, ifTaken));
         seat.inquiry = new Inquiry(run, verdict);
         return verdict;
     }

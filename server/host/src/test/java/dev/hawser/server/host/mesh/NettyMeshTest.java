@@ -268,7 +268,8 @@ class NettyMeshTest {
         one.mesh.joinCluster(0xB);
         sendUntilDelivered();
 
-        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 77, 2, 0, "127.0.0.1:1"))).isEmpty();
+        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 77, 2, 0, "127.0.0.1:1")))
+                .isEmpty();
 
         two.mesh.joinCluster(0xA);
         try (var live = new Endpoint(1, Map.of("seeds.2", two.address()))) {

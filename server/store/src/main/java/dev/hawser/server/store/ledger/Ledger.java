@@ -189,8 +189,11 @@ public final class Ledger {
     public Iterator<byte[]> chunks(int chunkBytes) {
         Deque<OriginLog.Piece> pieces = new ArrayDeque<>();
         logs.forEach((origin, log) -> pieces.addAll(log.freeze(origin)));
-        byte[] floors =
-                new ByteWriter().writeVarint(floor).writeVarint(longFloor).writeVarint(fencedThrough).toArray();
+        byte[] floors = new ByteWriter()
+                .writeVarint(floor)
+                .writeVarint(longFloor)
+                .writeVarint(fencedThrough)
+                .toArray();
         List<Map.Entry<Integer, Long>> wideFences = List.copyOf(new TreeMap<>(fencedThroughByOwner).entrySet());
         return new Iterator<>() {
             private boolean started;
