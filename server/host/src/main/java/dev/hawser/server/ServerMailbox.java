@@ -34,6 +34,10 @@ record ServerMailbox(
     public void handle(int from, ToServer message) {
         if (message instanceof ToServer.AskTime ask) {
             timekeeper.onAskTime(from, ask);
+        } else if (message instanceof ToServer.AskTimeVia ask) {
+            timekeeper.onAskTimeVia(ask);
+        } else if (message instanceof ToServer.PassTimeKept pass) {
+            timekeeper.passBack(pass);
         } else if (message instanceof ToServer.LackingMajority) {
             timekeeper.onWarning();
         } else if (message instanceof ToServer.AskClock ask) {

@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
+import java.util.List;
 
 /** What leaders and stores answer to the part of a gateway that serves sessions. */
 public sealed interface ToLane extends Message {
@@ -104,11 +105,31 @@ public sealed interface ToLane extends Message {
     record TimeKept(long round, long time, boolean warned, boolean counts) implements ToLane {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(70)
-                    .writeVarint(round)
-                    .writeVarint(time)
-                    .writeBoolean(warned)
-                    .writeBoolean(counts);
+            writeFields(out.writeByte(70));
+        }
+
+        void writeFields(ByteWriter out) {
+            out.writeVarint(round).writeVarint(time).writeBoolean(warned).writeBoolean(counts);
+        }
+
+        static TimeKept readFields(ByteReader in) {
+            return new TimeKept(in.readVarint(), in.readVarint(), in.readBoolean(), in.readBoolean());
+        }
+    }
+
+    /** The answer to {@code ToServer.AskTimeVia}. It is that of the last store on the way. */
+    record TimeKeptVia(List<Integer> way, TimeKept kept) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            writeFields(out.writeByte(71));
+        }
+
+        void writeFields(ByteWriter out) {
+            kept.writeFields(out.writeInts(way));
+        }
+
+        static TimeKeptVia readFields(ByteReader in) {
+            return new TimeKeptVia(in.readList(ByteReader::readInt), TimeKept.readFields(in));
         }
     }
 
@@ -141,7 +162,8 @@ public sealed interface ToLane extends Message {
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
             case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
-            case 70 -> new TimeKept(in.readVarint(), in.readVarint(), in.readBoolean(), in.readBoolean());
+            case 70 -> TimeKept.readFields(in);
+            case 71 -> TimeKeptVia.readFields(in);
             default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
         };
     }

@@ -278,6 +278,27 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /**
+     * A question for a store that the lane does not reach. Each store on the way passes it to the next.
+     *
+     * @param way distinct servers, from the lane's to the one that is asked
+     */
+    record AskTimeVia(List<Integer> way, AskTime ask) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(74).writeInts(way);
+            out.writeVarint(ask.lane()).writeVarint(ask.round()).writeVarint(ask.time());
+        }
+    }
+
+    /** The answer to {@link AskTimeVia}, on its way back. */
+    record PassTimeKept(int lane, ToLane.TimeKeptVia answer) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            answer.writeFields(out.writeByte(75).writeVarint(lane));
+        }
+    }
+
     /** A store that has started asks for the receiver's clock. It is answered only by a server that counts it among the stores. */
     record AskClock(long run) implements ToServer {
         @Override
@@ -353,6 +374,8 @@ public sealed interface ToServer extends Message {
             case 71 -> new AskClock(in.readLong());
             case 72 -> new ClockShown(in.readLong(), in.readVarint());
             case 73 -> new LackingMajority();
+            case 74 -> new AskTimeVia(in.readList(ByteReader::readInt), new AskTime(in.readInt(), in.readVarint(), in.readVarint()));
+            case 75 -> new PassTimeKept(in.readInt(), ToLane.TimeKeptVia.readFields(in));
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };
     }

@@ -184,6 +184,8 @@ public final class Lane {
             services.commits().take(voted);
         } else if (message instanceof ToLane.TimeKept kept) {
             services.rounds().take(server, kept);
+        } else if (message instanceof ToLane.TimeKeptVia kept) {
+            services.rounds().take(kept);
         } else if (message instanceof ToLane.Rechecked rechecked) {
             services.commits().take(rechecked);
         } else if (message instanceof ToLane.TurnReady ready) {
