@@ -28,7 +28,8 @@ A write is neither sent nor confirmed on a round that has left out one of its ow
 
 A process may itself reach both sides, so its shortcuts move no view that is over 0.75 s old. All this takes one server's second to last longer than another's 0.8 s. It takes no clocks that agree.
 
-*What cannot be cured* is the order of **times** across a cut that no message passes. Take three things as given:
+*What is left by choice* is the order of **times** across a cut that no message passes. It could be cured by stopping healthy shares: a lane would wait for a majority of the stores, and nothing would commit while half of them are away. That would also end the case of `resolve` below.
+We have decided that a lost group must harm only its own shares, so the case stays, as an expected failure. No cure keeps that rule. Take three things as given:
 
 1. A group goes on committing if a gateway and a majority of its replicas run and are connected, whichever other servers are lost (promise 35).
 2. Nothing ties one server's clock to another's.
@@ -38,7 +39,7 @@ Let X and Y be disjoint sets of servers, each with a gateway and the majority of
 Now compare two runs. In the first, A returns before B begins. In the second, Y's servers do everything earlier and X's later, so that B returns before A begins. By 2, each server can read the same clock values and get the same messages in both runs.
 So A has the same time in both, and so has B. The first run needs A's to be the lower, and the second needs B's, and by 3 neither can be changed later. One of the runs is wrong.
 The same holds if X follows A with a call R that only reads what A wrote. R's time is at least A's, so it cannot be below B's in the first run if B's is below A's in the second. A store in Y that was told A's time and has lost its disk changes nothing, as Y then knows as little.
-Only stopping X or Y would do, which 1 forbids. The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that drift apart by more than the gap between the two calls.
+Only stopping X or Y would do, which 1 forbids. The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that come apart by more than the gap between the two calls. They do by drift, by a leap, or if a side restarts and [guesses wrongly how long it was down](time-stands-still-while-a-side-is-down.md).
 
 *What is left to try.* A `resolve` does not know the groups of the commit that it finds. So on a side it can report one that also wrote in a group that is left out, which warns nobody. A view of that group and a third can then go wrong, if
 those two cannot hear each other either, a clock leaps, and the view's gateway is over a second late and passes nothing on. The ledger would have to keep each commit's groups, so that a `resolve` can wait as a verdict does. To hold back every `resolve` on a side instead would harm the shares of healthy groups.
@@ -61,7 +62,7 @@ A view with shares on both sides of a cut stands still at a gateway that hears b
 After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
 **Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing and a gateway that cannot relay each failed without their own rule.
-Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a `resolve`.
+Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a `resolve`. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
 
@@ -83,14 +84,14 @@ The oracle did not excuse it, because the call had had no round at all: its lane
 - Two storms of 70 s had splits, cuts that work one way and leaps of clocks, and one had moves. Of 8,198 commits, 551 got a time out of order, and no view showed it. The code before sides passed such a storm too, so this shows that sides do no harm there, but not that they help.
 - Half of the stores or more were cut off either way, frozen, or had their disks hang. Then clocks leapt, and the gateway paused and restarted. All 1,180 calls on a healthy share committed, the slowest in 2.3 s, and shares reopened at once.
 
-Three faults showed, each in two runs of two, and not without its trigger. All had six stores, with a group on either half.
+Three faults showed, each in two runs of two, and not without its trigger. All had six stores, with a group on either half. [The first](time-stands-still-while-a-side-is-down.md) and [the other two](a-far-gateway-hangs-and-stops-views.md) have since been fixed.
 
 1. *It takes no faulty clock to put times out of order.* Cluster time stands still on a side while all its servers are down. After a restart of 5 s in a split, the directory's half was over 7 s behind. It takes no partition either, if one half is down for 30 s and returns when the other has just gone down. A process that had run on was then refused the healthy share for about 20 s, until that half's time had reached its view.
 2. *One badly connected gateway stops the views at the healthy ones.* It reached one store, which reached only its own half. After its calls had ended it still warned of its side, and views with both groups stood still at the other half's gateways until the cut ended. The code before sides did not stall.
 3. *A gateway that reaches a leader by relay, but not the majority of any group, confirms no write and keeps its processes.* Every write ended unknown after 10 s. The code before sides served them.
 
 The argument about times is valid, but it shows only that promises 10, 35 and 43 cannot all hold. Its first premise is a promise of the guide, and the other two are fixed ones. A lane that waited for a majority would keep those, and would stop all commits while half of the stores are away.
-So the wrong times are a choice for availability, and not beyond cure. The argument's last sentence is wrong by the first fault. Nor does it cover that fault, which saving the time of day beside the cluster time could narrow.
+So the wrong times are a choice for availability, and not beyond cure. The argument did not cover the first fault either.
 Links with long delays, lost disks in a cut and the case of `resolve` were not run.
 
-**For users.** In a partition that leaves working groups on both sides, commits on different sides are ordered by the servers' clocks: if those drift apart or leap, a later commit can get the earlier time, which views hide unless the cluster is split three ways and the earlier commit was learned of by `resolve`.
+**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though views hide the wrong order unless the cluster is split three ways and the earlier commit was learned of by `resolve`.

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * elect a leader, and those may have been down for long before it.
  *
  * <p>The file has two slots in sectors of their own, which are written in turn, so a loss of power tears one at most.
- * Each has a time (8 bytes) and its checksum (4).
+ * Each has a time (8 bytes), its origin (8) and their checksum (4).
  */
 final class ClockFile {
     /** How often the time is saved, and so how far back it can go. */
@@ -23,7 +23,7 @@ final class ClockFile {
 
     private static final Logger LOG = LoggerFactory.getLogger(ClockFile.class);
     private static final String NAME = "clock";
-    private static final int SLOT_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int SLOT_BYTES = 2 * Long.BYTES + Integer.BYTES;
     private static final int SECOND_SLOT = 512;
 
     private final Disk disk;
@@ -33,30 +33,39 @@ final class ClockFile {
     private int nextSlot;
     private boolean named;
 
+    /**
+     * What one slot holds.
+     *
+     * @param originMicros the time of day less the cluster time. It gives a guess at the cluster time of any later moment
+     */
+    record Reading(long time, long originMicros) {
+        static final Reading NONE = new Reading(0, 0);
+    }
+
     ClockFile(Disk disk, Loop diskLoop) {
         this.disk = disk;
         this.diskLoop = diskLoop;
     }
 
-    /** Returns the latest time that was saved, or 0. It blocks. */
-    long load() throws IOException {
+    /** Returns the latest time that was saved, or {@link Reading#NONE}. It blocks. */
+    Reading load() throws IOException {
         if (!disk.list().contains(NAME)) {
-            return 0;
+            return Reading.NONE;
         }
         try (Disk.File file = disk.open(NAME)) {
-            long first = read(file, 0);
-            long second = read(file, SECOND_SLOT);
-            nextSlot = first > second ? SECOND_SLOT : 0;
-            return Math.max(first, second);
+            Reading first = read(file, 0);
+            Reading second = read(file, SECOND_SLOT);
+            nextSlot = first.time > second.time ? SECOND_SLOT : 0;
+            return first.time > second.time ? first : second;
         }
     }
 
     /** Starts saving the time, unless the disk is still busy with the last. The task runs on the disk's loop if it has been saved. */
-    void save(long time, Runnable onSaved) {
+    void save(Reading reading, Runnable onSaved) {
         if (saving.compareAndSet(false, true)) {
             diskLoop.execute(() -> {
                 try {
-                    write(time);
+                    write(reading);
                     failure = null;
                     saving.set(false);
                     onSaved.run();
@@ -77,13 +86,13 @@ final class ClockFile {
         return failure;
     }
 
-    private void write(long time) throws IOException {
+    private void write(Reading reading) throws IOException {
         try (Disk.File file = disk.open(NAME)) {
             file.write(
                     nextSlot,
                     ByteBuffer.allocate(SLOT_BYTES)
-                            .putLong(time)
-                            .putInt(checksum(time))
+                            .putLong(reading.time).putLong(reading.originMicros)
+                            .putInt(checksum(reading))
                             .flip());
             file.sync();
         }
@@ -94,19 +103,19 @@ final class ClockFile {
         }
     }
 
-    private static long read(Disk.File file, int slot) throws IOException {
+    private static Reading read(Disk.File file, int slot) throws IOException {
         if (file.size() < slot + SLOT_BYTES) {
-            return 0;
+            return Reading.NONE;
         }
         ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
         file.read(slot, bytes);
-        long time = bytes.getLong(0);
-        return bytes.getInt(Long.BYTES) == checksum(time) ? time : 0;
+        var reading = new Reading(bytes.getLong(0), bytes.getLong(Long.BYTES));
+        return bytes.getInt(2 * Long.BYTES) == checksum(reading) ? reading : Reading.NONE;
     }
 
-    private static int checksum(long time) {
+    private static int checksum(Reading reading) {
         var crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(time).array());
+        crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(reading.time).putLong(reading.originMicros).array());
         return (int) crc.getValue();
     }
 }

@@ -115,8 +115,8 @@ public final class Server {
         Loop chores = world.loop(CHORES_LOOP);
         clock = new ClusterClock(loop::nowMicros);
         var clockFile = new ClockFile(world.disk(), diskChores);
-        long savedTime = clockFile.load();
-        clock.witness(savedTime);
+        ClockFile.Reading savedTime = clockFile.load();
+        clock.witness(savedTime.time());
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 

@@ -13,7 +13,7 @@ public interface Loop extends Executor {
 
     /**
      * Reads the wall clock, which goes on while the machine sleeps, but may be set back or forward at any time. It serves
-     * only to notice time that {@link #nowMicros} has missed. Any thread may call it.
+     * only to notice or guess at time that {@link #nowMicros} has missed. Any thread may call it.
      */
     default long wallMicros() {
         return nowMicros();

@@ -39,6 +39,7 @@ public final class SimulatedServer {
     private SimulatedProcess process;
     private @Nullable Server running;
     private double clockRate = 1;
+    private long timeOfDayErrorMicros;
     private long heapBytes = Long.MAX_VALUE;
 
     SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
@@ -107,6 +108,11 @@ public final class SimulatedServer {
     /** Takes effect at the next start. */
     public void setClockRate(double clockRate) {
         this.clockRate = clockRate;
+    }
+
+    /** Sets the host's time of day forward, or back. */
+    public void shiftTimeOfDay(long micros) {
+        timeOfDayErrorMicros += micros;
     }
 
     /** Takes effect at the next start. */
@@ -185,7 +191,9 @@ public final class SimulatedServer {
     }
 
     private SimulatedProcess newProcess() {
-        return new SimulatedProcess(cluster.timeline(), dice.fork(), hostOf(id()), clockRate);
+        var fresh = new SimulatedProcess(cluster.timeline(), dice.fork(), hostOf(id()), clockRate);
+        fresh.setTimeOfDay(() -> cluster.timeline().nowMicros() + timeOfDayErrorMicros);
+        return fresh;
     }
 
     private void note(String what) {

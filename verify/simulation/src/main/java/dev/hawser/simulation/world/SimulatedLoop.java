@@ -39,6 +39,11 @@ final class SimulatedLoop implements Loop {
     }
 
     @Override
+    public long wallMicros() {
+        return process.wallMicros();
+    }
+
+    @Override
     public void execute(Runnable task) {
         if (process.isAlive()) {
             tasks.add(task);
