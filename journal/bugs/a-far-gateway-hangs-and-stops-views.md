@@ -15,4 +15,4 @@ To refuse the warning and send the processes elsewhere was not chosen, since a p
 
 **Cost.** Three new messages between servers. A lane that lacks a majority sends one more message for each missing store every 50 ms.
 
-**Test.** The three stories of `FarGatewayTest` failed before the fix.
+**Test.** The three stories of `FarGatewayTest` failed before the fix. In the tester's two runs on real processes, all 350 and 567 calls then committed, the slowest in 0.9 s.

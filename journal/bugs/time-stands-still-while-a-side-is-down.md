@@ -17,3 +17,4 @@ Either way the order of times between two sides still rests on clocks, which is 
 **Cost.** The slots of the `clock` file have eight more bytes. After a blackout from which the stores return one by one, cluster time now leaps by its length.
 
 **Test.** In `ClockOfAReturningSideTest` both stories failed without the guess. Others set the time of day wrong by a day and by decades. The one in which it was set back, and the order is wrong again, is expected to fail.
+The tester's two runs on real processes now have no time out of order, and the process that had run on is served.

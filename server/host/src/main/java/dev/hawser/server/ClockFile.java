@@ -91,7 +91,8 @@ final class ClockFile {
             file.write(
                     nextSlot,
                     ByteBuffer.allocate(SLOT_BYTES)
-                            .putLong(reading.time).putLong(reading.originMicros)
+                            .putLong(reading.time)
+                            .putLong(reading.originMicros)
                             .putInt(checksum(reading))
                             .flip());
             file.sync();
@@ -115,7 +116,10 @@ final class ClockFile {
 
     private static int checksum(Reading reading) {
         var crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(reading.time).putLong(reading.originMicros).array());
+        crc.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(reading.time)
+                .putLong(reading.originMicros)
+                .array());
         return (int) crc.getValue();
     }
 }

@@ -374,7 +374,9 @@ public sealed interface ToServer extends Message {
             case 71 -> new AskClock(in.readLong());
             case 72 -> new ClockShown(in.readLong(), in.readVarint());
             case 73 -> new LackingMajority();
-            case 74 -> new AskTimeVia(in.readList(ByteReader::readInt), new AskTime(in.readInt(), in.readVarint(), in.readVarint()));
+            case 74 ->
+                new AskTimeVia(
+                        in.readList(ByteReader::readInt), new AskTime(in.readInt(), in.readVarint(), in.readVarint()));
             case 75 -> new PassTimeKept(in.readInt(), ToLane.TimeKeptVia.readFields(in));
             default -> throw new MalformedException("unknown kind of message to a server: " + kind);
         };

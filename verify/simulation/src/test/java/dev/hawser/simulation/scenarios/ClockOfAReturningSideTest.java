@@ -92,7 +92,8 @@ class ClockOfAReturningSideTest {
         story.passMillis(20_000);
 
         assertThat(story.await(onFirst.hawser().resolveAsync(before.id()))).isInstanceOf(Resolution.Committed.class);
-        assertThat(commit(onFirst, "share0", TransactionOptions.DEFAULT.withId(unused)).time())
+        assertThat(commit(onFirst, "share0", TransactionOptions.DEFAULT.withId(unused))
+                        .time())
                 .isBetween(before.time(), 31 * DAY_MICROS);
         commit(onSecond, "share1");
     }
