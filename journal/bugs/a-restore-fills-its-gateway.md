@@ -18,3 +18,4 @@ Reports: none. Harm: broken promise. State: fixed.
 
 That is mended. Copies that no session holds are now dropped at once when they take over a fifth of the heap. `FallingBehindTest.copiesThatNobodyHoldsAreKeptOnlyWithinABudget` failed before.
 The restore of 1.2 million objects then ended well, with 92 MB live in the gateway at its end.
+A tester then filled and closed 200 shares in turn through a real gateway of 256 MB, twice, and had three processes open and close them ten at a time. The gateway's live heap was never seen above 107 MB.

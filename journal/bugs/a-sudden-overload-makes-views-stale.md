@@ -15,3 +15,5 @@ In the same story views now become 3 s old, no session is given up, and nothing 
 **Cost.** On a link whose round trip grows by half a second within one session, and stays so, a process has only four new calls in flight.
 
 **Test.** `BusyGatewayTest.theOnsetOfACrushingOverload…`, and "new calls wait in the process while the gateway is behind with its probes" in `overload.test.ts`.
+
+**Review.** A tester read the Java side, and paused a real gateway seven times for about a second under 120 callers. No answer was wrong, and the rate of commits came back. That was no crushing overload, and TypeScript was not tried.

@@ -15,3 +15,6 @@ checkpoint is offered. A server that is sending a large directory says so (`Dire
 **Cost.** The protocol between servers has two more messages. If a chunk, a command or a commit's part is lost while other large messages keep flowing to the same mailbox, its repeat waits up to 50 ms for each KB.
 
 **Test.** `NarrowServerLinkTest`, all of whose cases failed before, and `NettyMeshTest`. The simulation now has narrow links between servers. With real servers, the first case takes 24 s and 20 MB, and the second 16 s and 60 MB.
+
+**Review.** A tester repeated the second case on real servers, and it took 22 s and 61 MB. Three runs, two with TLS, had large commits on links of 30 or 100 Mbit/s amid kills, pauses, cuts, empty disks and the loss of single connections.
+They lost nothing and gave no wrong answer, and every replica caught up. The directory's part was only read. A path that goes by way of a third server is not covered: at 8 Mbit/s a commit of 2 MB there made its gateway send over 30 MB and ended unknown, as before the fix.
