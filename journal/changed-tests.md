@@ -115,3 +115,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `WatchersTest.aCommitThatWasInDoubtIsGivenWholeAndOnce` | Another commit's abort now comes in a frame before the commit's first half, and not in the same one. An abort [is now a catch-up](bugs/a-watcher-keeps-a-container-twice.md), which would take the held-back commit with it. The demands are the same. | Not yet checked by a second person. |
 | The simulation's `Watch` | It also keeps two copies, one from `changes` and one from `commits()`, which must agree with each snapshot, doubts included. It draws nothing from the dice. The judges of the audit, torture and bench are unchanged, but see a few more catch-ups, in which no commits are named. | Not yet checked by a second person. |
 | `NettyMeshTest.aSecondServerWithOneId…` and `aServerThatWasReplacedWhilePaused…` | The server that judges the twins now knows its cluster, since one that does not [ends nobody](bugs/two-clusters-servers-pass-for-twins.md). The demands are the same. | Not yet checked. |
+| `LostDrainTest` | Its store now [needs only a restart](bugs/a-forced-directory-forgets-a-drain.md). One test demands that advice in place of the warning, which `ForgottenDrainTest` demands of a store that stays stopped. The other, a former expected failure, restarts the store before it demands leaders. | Not yet checked. |

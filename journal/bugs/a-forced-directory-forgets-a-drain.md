@@ -1,19 +1,24 @@
-# A forced directory forgets a drain, and sound groups stay stopped
+# A forced directory forgets a drain, and `status` advises emptying the only copies
 
 Reports: none. Harm: lost data. State: partly fixed.
 
-**Found by** a tester of forces.
+**Found by** a tester of the fixes for forces.
 
-**How it showed.** With one replica, a drain had moved group 3 to server 2. The directory was forced from a copy that lacked the drain, while the other stores were off. Server 2 then stopped for good, with groups 2 and 3.
-`status` advised emptying it. After that, and the force that `status` named next, one share was gone and another opened empty.
+**How it showed.** With one replica, group 3 was drained to the server of group 2. The directory was forced from an older copy while the other stores were off. That server then stopped with both groups, and `status` said to start it with an empty folder,
+and then to force them. Both lost everything. With three replicas, all three holders of a moved group stop.
 
-**Cause.** A store stops as a whole if lost versions have moved its replicas. The forced directory is told where shares have gone, but not where groups have.
+**Cause.** A store stops if the lost versions have moved its groups' replicas, and the forced directory was never told where those had gone. The advice was a fixed text.
 
-**Fix.** `status` names the groups of which that store may have the only copy, and advises emptying it only if they all have leaders. The guide says to have all sound servers running during the force, and then nothing is lost.
-That is only a warning: the groups still do not come back. For that the store would have to tell the forced directory of its groups' voters, as leaders do of [moves](a-forced-directory-forgets-a-move.md). That has not been tried.
+**Fix.** The store stops as before, and then tells the directory where the lost versions had each such group (`RecallReplicas`). The directory takes that over if it is further on, and the group has had no leader since the force. The store then fits the directory,
+and `status` says to restart it with the same folder. Otherwise `status` names its groups that have no leader, and says not to empty it. `force-rejoin` refuses a group of which such a store has a replica, and no longer ends by telling the operator to wipe the missing servers.
 
-**Cost.** None.
+**Cost.** The directory's log has a new command, and a server's report a new field. A group is unavailable until its stopped stores have been restarted. To force it without them, they must be switched off.
 
-**Test.** `LostDrainTest.statusWarnsAgainstEmptyingTheStoreThatHasStopped`, which failed before. `theGroupsWhoseDisksAreSoundGoOn` is expected to fail.
+**Test.** `ForgottenDrainTest` and `LostDrainTest`. The tester's story on real servers, changed to follow the new advice, keeps all commits.
 
-**For users.** If the directory is forced while a store is off, and loses a move of that store's replicas, the store stops for good, and groups that cannot do without it need a backup; so have every sound server running when you force group 0.
+**Still open.** A store stays stopped with all its groups if it has a replica of a group that was added in the lost versions, or of group 0 by those versions, or of a group that has since been led elsewhere, or has had more moves ordered than the lost versions had. Its files are kept, but nothing brings its sound groups back.
+`theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn` is the expected failure. And while the target of a lost move is off, nothing shows that the group's old server has no data, so `status` still offers a force there.
+
+**Left to try.** Let such a store set aside the files of just the groups that do not fit, and take the forced directory. The log is shared by all groups and names them by number alone, so it needs `addedIn` first. Or let the directory recall added groups too.
+
+**For users.** If a forced directory has lost an added group or a move of group 0, the stores that had those stay stopped with all their groups, so start every server that has a sound disk before you force anything, and restore a backup if a group's only copies are on such stores.

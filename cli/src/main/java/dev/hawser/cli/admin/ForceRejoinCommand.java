@@ -38,6 +38,7 @@ public final class ForceRejoinCommand extends ChangeCommand {
 
     @Override
     String conclusion(ClusterStatus status) {
-        return "The groups have leaders again. Restart the applications that are closed, and wipe the missing servers before they start.";
+        return "The groups have leaders again. Restart the applications that are closed. A missing server may have the only"
+                + " copies of other groups, so empty no data folder before you have saved it and 'hawser status' shows a leader for every group.";
     }
 }

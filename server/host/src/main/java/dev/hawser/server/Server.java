@@ -22,6 +22,7 @@ import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
@@ -359,6 +360,7 @@ public final class Server {
         ready = false;
         restartGateway();
         if (replicas != null) {
+            replicas.recallLostMoves();
             replicas.stopAll();
         }
     }
@@ -428,6 +430,8 @@ public final class Server {
                 : gateway.report().thenApply(Optional::of);
         Placer.Report placement = placer.report();
         String memoryShortage = replicaLimit.shortage();
+        Problem fork = control.copy().fork();
+        LeftBehind leftBehind = control.copy().leftBehind();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(
                         ofGateway,
@@ -435,9 +439,8 @@ public final class Server {
                                 control.self(),
                                 isReady(),
                                 control.copy().version(),
-                                Optional.ofNullable(control.copy().fork())
-                                        .map(Problem::text)
-                                        .orElse(null),
+                                fork == null ? null : fork.text(),
+                                leftBehind,
                                 diskFailure(),
                                 diskHangs,
                                 memoryShortage,

@@ -607,6 +607,35 @@ public sealed interface Command extends Message {
         }
     }
 
+    /**
+     * A store that a force has left behind says where the lost versions had moved the replicas of a group. That counts only until the group
+     * has been heard, as it has then gone on where the forced directory has it.
+     *
+     * @param holders the servers that the entry names as such, which may have joined in the lost versions
+     */
+    record RecallReplicas(int forces, GroupEntry lost, List<Member> holders) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Layout layout = state.layout();
+            if (state.directory().history().forces() != forces
+                    || !layout.unheardGroups().contains(lost.number())
+                    || !lost.hasMovedOnFrom(layout.group(lost.number()))
+                    || lost.holders().stream().anyMatch(layout::isRemoved)) {
+                return state;
+            }
+            for (Member holder : holders) {
+                layout = layout.server(holder.id()) == null ? layout.register(holder) : layout;
+            }
+            return state.with(layout.with(layout.group(lost.number()).placedAs(lost)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            lost.write(out.writeByte(30).writeVarint(forces));
+            out.writeList(holders, Member::write);
+        }
+    }
+
     static Command read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -636,6 +665,7 @@ public sealed interface Command extends Message {
             case 27 -> new NoteHeard(in.readInt(), in.readInt());
             case 28 -> new RecallMoves(in.readInt(), in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 29 -> new HoldShares();
+            case 30 -> new RecallReplicas(in.readInt(), GroupEntry.read(in), in.readList(Member::read));
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());

@@ -65,6 +65,37 @@ public record GroupEntry(
         return !holders.equals(wanted);
     }
 
+    /** Tells whether the layout, which may be of another history, has this group on the same servers by the same move. */
+    public boolean isPlacedAlikeIn(Layout other) {
+        return number <= other.groupCount()
+                && other.group(number).addedIn == addedIn
+                && other.group(number).move == move
+                && other.group(number).holders.equals(holders);
+    }
+
+    /** Tells whether this is the same group as the other, and its replicas have moved further. A move that has settled is further than one that has only begun. */
+    boolean hasMovedOnFrom(GroupEntry other) {
+        boolean hasSettled = move == other.move && other.isMoving() && !isMoving() && other.floor.isBefore(floor);
+        return addedIn == other.addedIn && !floor.isBefore(other.floor) && (move > other.move || hasSettled);
+    }
+
+    /** Takes the place that the group had in versions which a force has lost. */
+    GroupEntry placedAs(GroupEntry lost) {
+        return new GroupEntry(
+                number,
+                founders,
+                bornAfter,
+                addedIn,
+                lost.floor,
+                lost.preferredLeader,
+                lost.move,
+                lost.wanted,
+                lost.holders,
+                without(union(leaving, holders), lost.holders),
+                unstarted,
+                unheard);
+    }
+
     GroupEntry preferring(int leader) {
         return new GroupEntry(
                 number, founders, bornAfter, addedIn, floor, leader, move, wanted, holders, leaving, unstarted,

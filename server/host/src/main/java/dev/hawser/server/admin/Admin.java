@@ -199,6 +199,12 @@ public final class Admin {
                 number == null ? "every group" : "group " + number);
         for (SurveyedGroup group : leaderless) {
             Refusal.unless(
+                    group.leftBehind().isEmpty(),
+                    "servers %s have stopped with replicas of group %d, which a force would pass over; see 'hawser status'."
+                            + " To give those up, switch the servers off first",
+                    group.leftBehind(),
+                    group.entry.number());
+            Refusal.unless(
                     group.isMajorityRunning(),
                     "group %d needs a majority of servers %s to be running, if only with empty disks, and has %s",
                     group.entry.number(),

@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
@@ -143,12 +144,15 @@ final class StatusDigest {
             String fork = reply.report().fork();
             if (fork != null) {
                 forked.add(server);
-                problems.add(fork);
+                LeftBehind held = reply.report().leftBehind();
+                problems.add(
+                        held != null && held.forces() < directory.history().forces() ? adviceOn(server, held) : fork);
             }
         });
         // To start or to force a group would be the wrong advice if a fork has stopped it.
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
+                .filter(group -> group.leftBehind().isEmpty())
                 .forEach(group -> group.trouble().ifPresent(problems::add));
         List<Integer> awaited = groups.stream()
                 .filter(group -> group.entry.unheard() && group.leader() == 0)
@@ -251,6 +255,28 @@ final class StatusDigest {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }
         return problems;
+    }
+
+    /** Says what to do with a store that a force has left behind. Its folder is needed until its groups have gone on without it. */
+    private String adviceOn(int server, LeftBehind held) {
+        String stopped =
+                "server %d has stopped and keeps its files, as the directory was forced to go on without versions that it has. "
+                        .formatted(server);
+        if (held.fits(directory.layout())) {
+            return stopped + "The directory now knows where its groups are. Restart it with the same data folder";
+        }
+        List<Integer> needed = groups.stream()
+                .filter(group -> group.leader() == 0 && group.leftBehind().contains(server))
+                .map(group -> group.entry.number())
+                .toList();
+        return needed.isEmpty()
+                ? stopped
+                        + "It may have the only copy of commits that forces have lost. Save its data folder, and if you accept that"
+                        + " loss, start it with an empty one"
+                : stopped
+                        + "Do not empty its data folder: groups %s have no leader, and it may have their only copy. Start every server that"
+                                .formatted(needed)
+                        + " is down, and see 'Two histories' in docs/operations.md";
     }
 
     /** Names the replicas that a server should run and does not, though it answers and its disk works. */

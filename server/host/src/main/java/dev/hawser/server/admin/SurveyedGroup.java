@@ -11,6 +11,7 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
@@ -58,6 +59,22 @@ final class SurveyedGroup {
     List<Integer> running() {
         return entry.holders().stream()
                 .filter(server -> roleOf(server) != Role.DOWN && roleOf(server) != Role.STOPPED)
+                .toList();
+    }
+
+    /** Returns the stores that a force of the directory has stopped, and that have a replica by the versions which it has lost. */
+    List<Integer> leftBehind() {
+        return replies.keySet().stream()
+                .filter(server -> {
+                    LeftBehind held =
+                            Objects.requireNonNull(replies.get(server)).report().leftBehind();
+                    return held != null
+                            && entry.number() != Directory.GROUP
+                            && held.groups().stream()
+                                    .anyMatch(lost ->
+                                            lost.number() == entry.number() && lost.addedIn() == entry.addedIn());
+                })
+                .sorted()
                 .toList();
     }
 

@@ -86,6 +86,10 @@ final class ReplicaSupervisor {
         return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
     }
 
+    boolean reaches(Position position) {
+        return !replica.reach().last().isBefore(position);
+    }
+
     void publishLoad(Placer placer) {
         Load load = service.takeLoad(placer.periodMicros());
         if (load != null) {

@@ -11,7 +11,6 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With one replica, the directory is forced to go on without a drain, while the servers that knew of that are off. */
 class LostDrainTest {
@@ -44,17 +43,19 @@ class LostDrainTest {
     }
 
     @Test
-    void statusWarnsAgainstEmptyingTheStoreThatHasStopped() {
-        List<Integer> groups = heir == 2 ? List.of(2, 3) : List.of(3, 4);
-
+    void statusSaysToRestartTheStoreThatHasStoppedAndNotToEmptyIt() {
         assertThat(status().problems())
                 .anyMatch(problem -> problem.startsWith("server %d has stopped".formatted(heir))
-                        && problem.contains("may have the only copy of groups " + groups));
+                        && problem.endsWith("Restart it with the same data folder"))
+                .noneMatch(problem -> problem.contains("empty"));
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-forced-directory-forgets-a-drain.md", withExceptions = AssertionError.class)
-    void theGroupsWhoseDisksAreSoundGoOn() {
+    void theGroupsWhoseDisksAreSoundGoOnAfterThatRestart() {
+        story.cluster.server(heir).cutPower();
+        story.cluster.server(heir).start();
+        story.passMillis(10_000);
+
         assertThat(status().groups()).allMatch(group -> group.leader() != 0);
     }
 

@@ -6,7 +6,6 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Shares;
 import java.io.IOException;
@@ -32,6 +31,9 @@ public final class DirectoryCopy {
     private static final String FORKED =
             "of another history of the directory. Some servers have been started from old disks. See 'Two histories'"
                     + " in docs/operations.md";
+    private static final String LEFT_BEHIND =
+            "that the directory was forced to go on without some versions. Its data folder may have the only copies of"
+                    + " some groups, so keep it. Ask a server that goes on for 'hawser status'";
 
     private final int self;
     private final Loop loop;
@@ -48,6 +50,8 @@ public final class DirectoryCopy {
     private volatile @Nullable Problem fork;
     private @Nullable History rival;
     private @Nullable History beaten;
+    private @Nullable LeftBehind leftBehind;
+    private @Nullable Directory forced;
     private boolean wantsWhole;
     private boolean saving;
 
@@ -111,6 +115,16 @@ public final class DirectoryCopy {
         return rival;
     }
 
+    /** Returns what this server holds, if a force has stopped it. */
+    public @Nullable LeftBehind leftBehind() {
+        return leftBehind;
+    }
+
+    /** Returns the forced directory, if this server has stopped because that has its groups elsewhere. */
+    public @Nullable Directory forced() {
+        return forced;
+    }
+
     /** Tells whether the bookmark lies in the copy's history. */
     public boolean holds(Bookmark bookmark) {
         Directory directory = latest;
@@ -154,10 +168,11 @@ public final class DirectoryCopy {
             wantsWhole = !isSurelyAhead;
         } else if (isSurelyAhead) {
             take(decoded);
-        } else if (isAhead || holdsTheSameReplicas(known, decoded)) {
+        } else if (isAhead || LeftBehind.of(self, known).fits(decoded.layout())) {
             replace(decoded);
         } else {
-            stop(other, from, leftBehind(known));
+            forced = decoded;
+            stopBehind(known, other, from);
         }
     }
 
@@ -177,8 +192,8 @@ public final class DirectoryCopy {
         } else if (relation == History.Relation.RIVAL) {
             stop(other, from, FORKED);
         } else if (relation == History.Relation.FORCED
-                && holdsReplicaOf(known.layout().group(Directory.GROUP))) {
-            stop(other, from, leftBehind(known));
+                && LeftBehind.of(self, known).holdsTheDirectory()) {
+            stopBehind(known, other, from);
         }
         return fork == null && (relation == History.Relation.AHEAD || relation == History.Relation.FORCED);
     }
@@ -197,31 +212,9 @@ public final class DirectoryCopy {
         }
     }
 
-    /** Nothing on this server's disk rests on the lost versions, unless they have moved a replica to it or from it. */
-    private boolean holdsTheSameReplicas(Directory lost, Directory forced) {
-        return lost.layout().groups().stream().filter(this::holdsReplicaOf).allMatch(group -> {
-            int number = group.number();
-            return number <= forced.layout().groupCount()
-                    && forced.layout().group(number).move() == group.move()
-                    && forced.layout().group(number).holders().equals(group.holders());
-        });
-    }
-
-    private boolean holdsReplicaOf(GroupEntry group) {
-        return group.holders().contains(self) || group.leaving().contains(self);
-    }
-
-    private String leftBehind(Directory lost) {
-        List<Integer> groups = lost.layout().groups().stream()
-                .filter(group -> group.number() != Directory.GROUP && holdsReplicaOf(group))
-                .map(GroupEntry::number)
-                .toList();
-        String advice = groups.isEmpty()
-                ? "Copy its data folder if you want to keep those, and start it with an empty one"
-                : ("It may have the only copy of groups %s. Start it with an empty folder only if each of those has a"
-                                + " leader without it. See 'Two histories' in docs/operations.md")
-                        .formatted(groups);
-        return "that the directory was forced to go on without some versions. " + advice;
+    private void stopBehind(Directory lost, History other, int from) {
+        leftBehind = LeftBehind.of(self, lost);
+        stop(other, from, LEFT_BEHIND);
     }
 
     private void replace(Directory directory) {

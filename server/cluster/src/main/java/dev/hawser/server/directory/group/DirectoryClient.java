@@ -10,8 +10,11 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.Outage;
+import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.peers.ClusterClock;
@@ -19,9 +22,11 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Gets commands into the directory's log. Each answer is a version of the directory that holds the command, and so all
@@ -43,6 +48,7 @@ public final class DirectoryClient {
     private final ClusterClock clock;
     private final DirectoryCopy copy;
     private final Map<Long, Pending> pending = new HashMap<>();
+    private final Set<Long> recalling = new HashSet<>();
     private int pendingBytes;
 
     private List<Answer<Directory>> nextFence = new ArrayList<>();
@@ -143,7 +149,31 @@ public final class DirectoryClient {
         }
     }
 
+    /** Tells the forced directory, which has stopped this server, where the lost versions had a group. */
+    public void recall(GroupEntry lost) {
+        Directory forced = Objects.requireNonNull(copy.forced());
+        List<Member> holders = Objects.requireNonNull(copy.latest()).layout().servers().stream()
+                .filter(server -> lost.holders().contains(server.id()))
+                .map(ServerEntry::member)
+                .toList();
+        var recall = new Command.RecallReplicas(forced.history().forces(), lost, holders);
+        long number = loop.random().nextLong();
+        recalling.add(number);
+        sendUntilDecided(
+                new Request(number, forced.history().bookmark(), forced.shares().revision(), recall), forced);
+    }
+
+    private void sendUntilDecided(Request request, Directory forced) {
+        if (recalling.contains(request.number())) {
+            for (int holder : forced.layout().group(Directory.GROUP).holders()) {
+                courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
+            }
+            loop.schedule(silence.repeatMicros(), () -> sendUntilDecided(request, forced));
+        }
+    }
+
     public void onDecided(int from, ToServer.Decided decided) {
+        recalling.remove(decided.request());
         if (!pending.containsKey(decided.request())) {
             return;
         }

@@ -1,0 +1,253 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The directory is forced to go on without versions that moved replicas. The disks of the groups that were moved are sound. */
+class ForgottenDrainTest {
+    private final Map<Integer, SimulatedDisk> copies = new TreeMap<>();
+    private SimulatedCluster cluster = start(1, 4, 5);
+    private List<String> shares = List.of();
+    private List<Integer> copiedGroups = List.of();
+
+    @Test
+    void aDrainedGroupAndItsNewNeighbourKeepAllCommits() {
+        fillAndCopy();
+        drain(3);
+        forceTheDirectory();
+
+        followTheAdvice();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void soTheyDoIfTheForcedDirectoryHasBegunToMoveTheGroupElsewhere() {
+        fillAndCopy();
+        drain(3);
+        forceWhileTheOthersAreOff();
+        admin("remove", Order.forServer(3));
+        passSeconds(15);
+        assertThat(status().groups().get(3).wanted()).containsExactly(1);
+        List.of(2, 4).forEach(id -> cluster.server(id).start());
+        passSeconds(10);
+
+        followTheAdvice();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void soDoesAGroupThatWentToAServerOfWhichTheDirectoryKnowsNothing() {
+        cluster = start(1, 4, 4);
+        fillAndCopy();
+        SimulatedServer newcomer = cluster.addServer(true, false);
+        newcomer.start();
+        passSeconds(15);
+        drain(3);
+        assertThat(status().groups().get(3).wanted()).containsExactly(newcomer.id());
+        forceTheDirectory();
+
+        followTheAdvice();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void soDoGroupsOfThreeReplicas() {
+        cluster = start(3, 7, 2);
+        fillAndCopy();
+        drain(5);
+        forceTheDirectory();
+
+        followTheAdvice();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aGroupIsNotForcedPastAStoreThatHasStoppedWithIt() {
+        fillAndCopy();
+        drain(3);
+        forceTheDirectory();
+
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("force-rejoin"));
+        assertThatThrownBy(() -> admin("force-rejoin", Order.forGroup(3))).hasMessageContaining("would pass over");
+    }
+
+    @Test
+    void nobodyIsToldToEmptyAStoreThatHasTheOnlyCopyOfAGroup() {
+        loseAnAddedGroup();
+
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.contains("Do not empty its data folder: groups [2]"))
+                .noneMatch(problem -> problem.contains("an empty one"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-forced-directory-forgets-a-drain.md", withExceptions = AssertionError.class)
+    void theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn() {
+        loseAnAddedGroup();
+
+        followTheAdvice();
+
+        assertThat(status().groups().get(2).leader()).isNotZero();
+    }
+
+    private void loseAnAddedGroup() {
+        fillAndCopy();
+        admin("grow", Order.forGroups(6));
+        passSeconds(5);
+        forceTheDirectory();
+    }
+
+    private void fillAndCopy() {
+        admin("stop-balancing", Order.forGroup(null));
+        shares = IntStream.rangeClosed(1, cluster.shape().groups())
+                .mapToObj(n -> "share" + n)
+                .toList();
+        shares.forEach(share -> put(share, "early"));
+        passSeconds(3);
+        status().groups()
+                .get(0)
+                .wanted()
+                .forEach(id -> copies.put(id, cluster.server(id).disk().copyOfFiles()));
+        copiedGroups = status().groups().stream()
+                .filter(group -> copies.keySet().containsAll(group.wanted()))
+                .map(ClusterStatus.GroupStatus::group)
+                .toList();
+    }
+
+    private void drain(int server) {
+        admin("drain", Order.forServer(server));
+        passSeconds(30);
+        assertThat(status().groups())
+                .noneMatch(group -> group.moving() || group.wanted().contains(server));
+        shares.forEach(share -> put(share, "late"));
+    }
+
+    /** The directory's servers go on from their copies. */
+    private void forceWhileTheOthersAreOff() {
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        copies.forEach((id, copy) -> cluster.server(id).swapDisk(copy));
+        copies.keySet().forEach(id -> cluster.server(id).start());
+        gateway().swapDisk(new SimulatedDisk(new Dice(2)));
+        gateway().start();
+        passSeconds(3);
+        for (int group : copiedGroups) {
+            admin("force-rejoin", Order.forGroup(group));
+            passSeconds(7);
+        }
+    }
+
+    private void forceTheDirectory() {
+        forceWhileTheOthersAreOff();
+        cluster.stores().stream()
+                .filter(store -> !copies.containsKey(store.id()))
+                .forEach(SimulatedServer::start);
+        passSeconds(10);
+    }
+
+    private void followTheAdvice() {
+        for (String problem : status().problems()) {
+            if (problem.contains("has stopped and keeps its files")) {
+                SimulatedServer server = cluster.server(Integer.parseInt(problem.split(" ", -1)[1]));
+                server.cutPower();
+                if (problem.contains("with an empty one")) {
+                    server.swapDisk(new SimulatedDisk(new Dice(3)));
+                }
+                server.start();
+            }
+        }
+        passSeconds(15);
+    }
+
+    /** The groups that share their servers with the directory have been put back too. */
+    private void assertNothingIsLost() {
+        for (String share : shares) {
+            SimulatedClient reader = connect(share);
+            boolean isPutBack = copiedGroups.contains(
+                    Objects.requireNonNull(gateway().catalog().share(share)).group());
+            assertThat(map(reader, share).entries(reader.hawser().snapshot()))
+                    .containsOnlyKeys(isPutBack ? List.of("early") : List.of("early", "late"));
+        }
+        passSeconds(30);
+        assertThat(status().problems()).isEmpty();
+        assertThat(status().settled()).isTrue();
+    }
+
+    private static SimulatedCluster start(int replicas, int stores, int groups) {
+        var started = new SimulatedCluster(Shape.plain(replicas, stores, groups), new Dice(1), new Timeline(null));
+        started.awaitReady();
+        started.timeline().runFor(Micros.ofSeconds(2));
+        return started;
+    }
+
+    private SimulatedServer gateway() {
+        return cluster.gateways().get(0);
+    }
+
+    private ClusterStatus status() {
+        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class);
+    }
+
+    private String admin(String command, Order order) {
+        var result = new CompletableFuture<String>();
+        gateway()
+                .catalog()
+                .admin(
+                        command,
+                        Json.write(order),
+                        gateway().process().newLoop("operator", 10),
+                        Answer.of(
+                                result::complete,
+                                problem -> result.completeExceptionally(new AssertionError(problem))));
+        return await(result);
+    }
+
+    private void put(String share, String key) {
+        SimulatedClient writer = connect(share);
+        assertThat(await(writer.hawser().runAsync(tx -> map(writer, share).put(tx, key, "value"))))
+                .isInstanceOf(Outcome.Committed.class);
+        writer.hawser().close();
+    }
+
+    private SimulatedClient connect(String share) {
+        return cluster.connect(cluster.newClient(0, List.of(gateway())), List.of(share));
+    }
+
+    private static SharedMap<String, String> map(SimulatedClient process, String share) {
+        return process.share(share).map("things", String.class);
+    }
+
+    private void passSeconds(int seconds) {
+        cluster.timeline().runFor(Micros.ofSeconds(seconds));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return cluster.await(future, Micros.ofSeconds(30), "the story goes on");
+    }
+}
