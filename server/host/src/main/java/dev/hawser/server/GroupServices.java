@@ -110,6 +110,11 @@ record GroupServices(
         }
 
         @Override
+        public List<Integer> deletionsLostBy(Shares shares) {
+            return store.deletionsLostBy(shares);
+        }
+
+        @Override
         public @Nullable Load takeLoad(long periodMicros) {
             return store.takeLoad(periodMicros);
         }

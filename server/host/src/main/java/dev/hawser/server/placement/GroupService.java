@@ -43,6 +43,11 @@ public interface GroupService {
         return List.of();
     }
 
+    /** Returns the ids that a leader knows to be deleted, though these shares have them in its group. */
+    default List<Integer> deletionsLostBy(Shares shares) {
+        return List.of();
+    }
+
     /** Returns the load that a store has measured as the leader, once in each period, and otherwise null. */
     default @Nullable Load takeLoad(long periodMicros) {
         return null;

@@ -201,6 +201,13 @@ final class ReplicaSupervisor {
         }
         service.pursueMoves().forEach(share -> tell(new Command.EndMove(share.id(), share.moves() + 1, group)));
         movesLostBy(directory).limit(RECALLS_AT_ONCE).forEach(this::tell);
+        // Until all groups have been heard, another may turn out to have the share.
+        if (directory.history().forces() > 0
+                && directory.layout().unheardGroups().isEmpty()) {
+            service.deletionsLostBy(directory.shares()).stream()
+                    .limit(RECALLS_AT_ONCE)
+                    .forEach(share -> tell(new Command.BeginDelete(share)));
+        }
         GroupEntry entry = directory.layout().group(group);
         if (entry.unheard()) {
             // A deposed leader may lack moves that its group has.

@@ -138,6 +138,11 @@ public final class StoreGroup {
         return leader == null ? List.of() : leader.movesLostBy(known);
     }
 
+    /** Returns the ids that a leader knows to be deleted, though these shares have them in its group. */
+    public List<Integer> deletionsLostBy(Shares known) {
+        return leader == null ? List.of() : leader.deletionsLostBy(known);
+    }
+
     public GroupReport report() {
         long now = context.clock().now();
         List<GroupReport.InDoubt> inDoubt = state.undecided().all().stream()

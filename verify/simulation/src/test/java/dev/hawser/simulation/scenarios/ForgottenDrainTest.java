@@ -117,6 +117,18 @@ class ForgottenDrainTest {
         assertThat(status().groups().get(2).leader()).isNotZero();
     }
 
+    @Test
+    void aDeletionThatTheDirectoryHasLostIsFinished() {
+        fillAndCopy();
+        await(connect("share1").hawser().deleteAsync("share2"));
+        forceTheDirectory();
+
+        assertThat(shares)
+                .filteredOn(share -> gateway().catalog().share(share) == null)
+                .containsExactly("share2");
+        put("share2", "anew");
+    }
+
     private void loseAnAddedGroup() {
         fillAndCopy();
         admin("grow", Order.forGroups(6));

@@ -1,0 +1,15 @@
+# A deletion that a forced directory has lost is never finished
+
+Reports: none. Harm: hang. State: fixed.
+
+**Found by** a tester of the fixes for forces.
+
+**How it showed.** The forced directory listed a share that had been deleted in the lost versions. `open` and `create` failed with "is being deleted", until somebody deleted it again.
+
+**Cause.** The share's group had dropped it, and nothing told the directory.
+
+**Fix.** Once all groups have been heard after a force, a leader begins the deletion of each share that the directory has in its group, and that its log has deleted. Such a share cannot be opened, so nothing more is lost.
+
+**Cost.** In a cluster whose directory has ever been forced, each leader looks through the shares whenever they change. No format has changed.
+
+**Test.** `ForgottenDrainTest.aDeletionThatTheDirectoryHasLostIsFinished`, which failed before the fix.
