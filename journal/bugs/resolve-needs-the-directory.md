@@ -20,3 +20,5 @@ That part has a fix left to try. A new group could enter itself in group 1's log
 **Test.** `IdsBesideALostGroupTest.aCommitInAHealthyGroupResolves`, which failed before the fix with the directory down. `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` is expected to fail.
 
 **For users.** While any group is down, even the directory, `resolve` says unknown for an id that has not committed in a group that is up.
+
+**Review.** A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.

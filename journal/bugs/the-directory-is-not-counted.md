@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** A share counts about 850 bytes, and ten for each byte of its name. A heap of 256 MB takes about 33,000 shares with the longest names, and 100,000 of those are 14% of a heap of 2 GB. A full cluster refuses new shares, which it used to take. Heartbeats have one more field.
 
 **Test.** `BoundedMemoryTest.sharesAreRefusedBeforeTheirNamesFillAHeapAndAreTakenAgainOnceSomeAreDeleted`.
+
+**Review.** A tester reran the case once on real servers with `memory=256m`. Creation was refused after 32,000 shares, at 48% of the heap, and the drain killed no server and failed no commit. The drained server kept one replica, for which `status` said that no other had room. Bursts of creations and deleting to make room were only read.

@@ -15,3 +15,5 @@ On each tick, a gateway queues a waiting turn anew, at its rank, if one of its s
 A long transaction whose frame is held up by more than its slack, which is at least half of its declared time, takes more runs to get a lease that is long enough.
 
 **Test.** `TurnsOfAMovingShareTest`, and in `long-transactions.test.ts` "the turns that a long transaction loses within its time do not lengthen its lease much". All failed before the fix. In the tester's case on real servers, the slowest quick call now takes 2.4 s.
+
+**Review.** A tester reran the case with Java clients on real servers, twice with moves and cuts and once with moves alone. None of 812 quick calls failed, and the slowest took 4.0 s on crowded cores. Turns on several shares, and the lease in TypeScript, were only read. The nine runs of long bodies over TLS that came with this change all kept their sessions.
