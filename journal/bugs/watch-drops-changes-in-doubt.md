@@ -13,3 +13,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A program that parses the lines must know one more word, and `ShareInspector.Item` has one more component.
 
 **Test.** `WatchingDoubtsTest.anInspectorMarksWhatIsInDoubtAndShowsTheRest`.
+
+**Review.** A tester ran six `hawser watch --all` commands against real servers that were paused, cut off and killed, with all five kinds of collection. They printed about 1,400 lines of `in doubt`, threw nothing, and added up to the data at the end.
+A directed run found a small gap, 3 times of 3. If a list was emptied in the call in which a doubt on its order began, and the attempt was aborted, the order's last line stayed `in doubt`.
