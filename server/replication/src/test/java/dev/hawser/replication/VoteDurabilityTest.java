@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.Node;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,36 @@ class VoteDurabilityTest {
 
         assertThatNobodyWins();
         assertThat(voter.isUp()).as("the voter's power is on").isFalse();
+    }
+
+    /** A gap of many terms is taken for a force, after which nobody asks what the group has lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void theTermDoesNotRiseWhileADiskHangs(int hung) {
+        int before = cluster.awaitLeader().status().term();
+        cluster.runMillis(1_000);
+        cluster.node(hung).walLoop().pauseFor(Micros.ofSeconds(120));
+
+        cluster.node(1).crash();
+        cluster.runMillis(120_000);
+
+        assertThat(cluster.awaitLeader().status().term()).isLessThan(before + 10);
+    }
+
+    @Test
+    void norDoesItWhileACandidateIsLeftAlone() {
+        int before = cluster.awaitLeader().status().term();
+        cluster.runMillis(1_000);
+        cluster.node(1).crash();
+        cluster.await("server 2 to stand", () -> cluster.node(2).status().term() > before);
+
+        cluster.node(3).crash();
+        cluster.runMillis(120_000);
+        assertThat(cluster.node(2).status().term()).isLessThan(before + 10);
+        cluster.node(1).start();
+        cluster.node(3).start();
+
+        assertThat(cluster.awaitLeader().status().term()).isLessThan(before + 10);
     }
 
     /** A winner shows in the status at once, though it could commit nothing without that same disk. */

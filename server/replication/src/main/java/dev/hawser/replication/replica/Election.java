@@ -124,6 +124,10 @@ final class Election {
         prepareOpening(Electors.NONE);
         if (raft.knowsNoMembers()) {
             raft.restart(raft.term(), true);
+        } else if (lostInARow > MAX_DOUBLINGS && ballots != null && ballots.ballot() != Ballot.POLL) {
+            // The library's candidate would stand again for ever without a poll, until its term passed for a force.
+            ballots = null;
+            raft.restart(raft.term(), false);
         }
         raft.runDueTimers();
     }
@@ -162,7 +166,9 @@ final class Election {
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.
         boolean hasVoted = term == raft.term() && context.log.state().votedFor() != 0;
-        if (hasVoted || !mayBack(request.last()) || (isPoll && outranks(candidate, request.last()))) {
+        // Otherwise a hung disk would let a candidate win every poll and no election.
+        boolean refusesPoll = isPoll && (votesBeingSynced > 0 || outranks(candidate, request.last()));
+        if (hasVoted || !mayBack(request.last()) || refusesPoll) {
             context.send(candidate, new Message.Alive());
             return;
         }
