@@ -1,5 +1,7 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.objects.ListOrder;
+import dev.hawser.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ChangeSet;
@@ -87,6 +89,39 @@ class WatchingDoubtsTest extends ClientStory {
 
         assertThat(last().commits()).hasSize(1);
         assertThat(told()).containsExactly("yard/slot: full > empty", "berth/slot: empty > full");
+    }
+
+    @Test
+    void itKeepsItsPlaceThoughTheShareInWhichItWasOnTimeIsClosedBeforeTheCall() {
+        List<Runnable> busyThread = new ArrayList<>();
+        List<Commit> commits = new ArrayList<>();
+        client.watch(busyThread::add, (snapshot, changes) -> commits.addAll(changes.commits()));
+        loop.settle();
+        busyThread.remove(0).run();
+        gateway.send(
+                entry(YARD, 101, MOVE, doubt(MOVE, "slot")), entry(BERTH, 101, MOVE, put("slot", "full")), end(101));
+        gateway.send(
+                entry(YARD, 102, OTHER, put("next", "full")),
+                entry(YARD, 103, MOVE, put("slot", "empty"), settle(MOVE)),
+                end(103));
+
+        berth.close();
+        busyThread.remove(0).run();
+
+        assertThat(commits.stream().flatMap(commit -> describe(commit).stream()))
+                .containsExactly("yard/slot: full > empty", "yard/next: absent > full");
+    }
+
+    @Test
+    void theOrderOfAnEmptyListIsToldAgainWhenADoubtOnItEnds() {
+        Key plan = CollectionKey.of("plan", CollectionKind.LIST).prefix();
+        Key element = plan.plus("vb".getBytes(StandardCharsets.UTF_8));
+        var append = new Doubt(MOVE, List.of(new ListOrder(plan).positions(), element), List.of());
+        gateway.send(entry(YARD, 101, MOVE, new Change.Put(Doubt.keyOf(MOVE, 1), append.toObject())), end(101));
+
+        gateway.send(entry(YARD, 102, MOVE, settle(MOVE)), end(102));
+
+        assertThat(yard.inspector().changedItems(client.snapshot(), last())).contains(new Item("plan", "", "[]"));
     }
 
     @Test

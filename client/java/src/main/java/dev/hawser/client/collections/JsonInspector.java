@@ -88,16 +88,21 @@ public final class JsonInspector implements ShareInspector {
     public List<Item> changedItems(ReadContext context, ChangeSet changes) {
         ShareReader reader = Raw.reader(context, share);
         List<Item> items = new ArrayList<>();
-        Set<String> reordered = new HashSet<>();
+        Set<String> lists = new HashSet<>();
         for (Key key : Raw.changedKeys(changes, share, KeyRange.ORDINARY)) {
             CollectionKey collection = CollectionKey.owning(key);
             if (collection == null) {
                 continue;
             }
+            if (collection.kind() == CollectionKind.LIST && lists.add(collection.name())) {
+                // A doubt on the order of an empty list changes none of its keys.
+                KeyRange positions = new ListOrder(collection.prefix()).positions();
+                if (!collection.entries().contains(key) || Raw.touches(changes, share, positions)) {
+                    items.add(orInDoubt(collection, positions.from(), () -> orderOf(reader, collection)));
+                }
+            }
             if (collection.entries().contains(key)) {
                 items.add(orInDoubt(collection, key, () -> read(reader, collection, key)));
-            } else if (reordered.add(collection.name())) {
-                items.add(orInDoubt(collection, key, () -> orderOf(reader, collection)));
             }
         }
         return List.copyOf(items);

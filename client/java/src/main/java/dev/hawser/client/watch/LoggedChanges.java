@@ -102,6 +102,17 @@ final class LoggedChanges implements Changes, RawChanges {
                 });
             }
         }
+        for (Trail.Stretch stretch : trail.stretches()) {
+            if (!view.holds(stretch.share())) {
+                // A commit keeps its place though the share in which it was on time has gone since.
+                stretch.forEachEntry(entry -> {
+                    LoggedCommit commit = byId.get(entry.id());
+                    if (commit != null && changesAnObject(entry)) {
+                        commit.placeNoLaterThan(entry);
+                    }
+                });
+            }
+        }
         List<LoggedCommit> merged = new ArrayList<>(byId.values());
         merged.sort(LoggedCommit.ORDER);
         return Collections.unmodifiableList(merged);

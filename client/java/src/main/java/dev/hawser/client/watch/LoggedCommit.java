@@ -42,6 +42,10 @@ final class LoggedCommit implements Commit, RawChanges {
 
     void add(String share, LogEntry entry) {
         pieces.add(new Piece(share, entry));
+        placeNoLaterThan(entry);
+    }
+
+    void placeNoLaterThan(LogEntry entry) {
         earliest = entry.time() < earliest.time() ? entry : earliest;
     }
 

@@ -1,5 +1,8 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -126,6 +129,47 @@ class NarrowServerLinkTest {
         awaitSeconds(commit::isDone, seconds);
         assertThat(commit.join()).isInstanceOf(Outcome.Committed.class);
         assertThat(terms).as("one term for each group and the directory").hasSize(4);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "A leader's beats go ahead, so it keeps its place")
+    void aLeaderWhoseLinkAloneIsNarrowGivesWayToAnother() {
+        story.passMillis(5_000);
+        SimulatedServer leader = story.leaderOf("share0");
+        story.cluster.meshes().narrow(leader.id(), Direction.OUTWARDS, MEGABYTE / 4);
+
+        var commit = commitMegabytes(3);
+        story.passMillis(10_000);
+
+        assertThat(commit).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "What goes through a third server is still repeated")
+    void aLargeCommitIsNotRepeatedOnARelayedPath() {
+        story.passMillis(5_000);
+        story.cluster.network().partition(story.gateway().host()::equals, story.leaderOf("share0").host()::equals);
+        story.passMillis(3_000);
+        story.cluster.meshes().narrow(story.gateway().id(), Direction.OUTWARDS, MEGABYTE / 2);
+        var sentBytes = new AtomicLong();
+        story.cluster.meshes().tap((from, to, message) -> {
+            sentBytes.addAndGet(from == story.gateway().id() ? message.length : 0);
+            return true;
+        });
+
+        var commit = commitMegabytes(2);
+        story.passMillis(15_000);
+
+        assertThat(sentBytes).as("while the commit is %s", commit).hasValueLessThan(4L * 2 * MEGABYTE);
+    }
+
+    private CompletableFuture<? extends Outcome<?>> commitMegabytes(int megabytes) {
+        return writer.client
+                .hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(100)),
+                        tx -> IntStream.range(0, megabytes * MEGABYTE / ITEM_BYTES)
+                                .forEach(key -> items("share0").put(tx, key, "x".repeat(ITEM_BYTES))));
     }
 
     private SharedMap<Integer, String> items(String share) {

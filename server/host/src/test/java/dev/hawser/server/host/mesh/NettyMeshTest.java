@@ -1,5 +1,8 @@
 package dev.hawser.server.host.mesh;
 
+import dev.hawser.net.channel.Addresses;
+import java.util.ArrayList;
+import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.MalformedException;
@@ -190,6 +193,64 @@ class NettyMeshTest {
                 awaitEndOfCarrying();
             }
         }
+    }
+
+    /** A leader whose appends never arrive must not seem alive, or no other would be elected. */
+    @Test
+    void smallMessagesStopGoingAheadWhileTheLargeOnesGetNowhere() throws Exception {
+        open(two, 0);
+        try (var path = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            inBackground(() -> passOnlySmallPackets(path, Addresses.parse(two.address()).getPort()));
+            one.mesh.locate(2, "127.0.0.1:" + path.getLocalPort());
+            sendUntilDelivered();
+
+            long longestGapNanos = 0;
+            long heardAtNanos = System.nanoTime();
+            for (int beat = 0; beat < 150; beat++) {
+                if (!one.mesh.isCarrying(group(2, 0))) {
+                    one.mesh.send(group(2, 0), new byte[Mesh.LARGE_MESSAGE_BYTES]);
+                }
+                one.mesh.sendAhead(group(2, 0), new byte[1]);
+                Thread.sleep(20);
+                longestGapNanos = Math.max(longestGapNanos, System.nanoTime() - heardAtNanos);
+                heardAtNanos = delivered.drainTo(new ArrayList<>()) > 0 ? System.nanoTime() : heardAtNanos;
+            }
+
+            assertThat(longestGapNanos).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(500));
+        }
+    }
+
+    private static void passOnlySmallPackets(ServerSocket path, int port) throws IOException {
+        while (true) {
+            Socket near = path.accept();
+            var far = new Socket(InetAddress.getLoopbackAddress(), port);
+            inBackground(() -> far.getInputStream().transferTo(near.getOutputStream()));
+            inBackground(() -> {
+                try (near; far) {
+                    byte[] packet = new byte[1_000];
+                    for (int n; (n = near.getInputStream().read(packet)) > 0 && n < packet.length; ) {
+                        far.getOutputStream().write(packet, 0, n);
+                    }
+                    near.getInputStream().transferTo(OutputStream.nullOutputStream());
+                }
+            });
+        }
+    }
+
+    private interface SocketWork {
+        void run() throws IOException;
+    }
+
+    private static void inBackground(SocketWork work) {
+        var thread = new Thread(() -> {
+            try {
+                work.run();
+            } catch (IOException closed) {
+                // That is how each of these threads ends.
+            }
+        });
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private void awaitEndOfCarrying() throws InterruptedException {
