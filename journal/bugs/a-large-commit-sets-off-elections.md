@@ -20,3 +20,4 @@ A gateway may also send a part once or twice more while its leader replicates th
 **Review.** A tester repeated the case on real servers with TLS, and it committed within 15 s with no election. But the fix keeps leaders that should go. When packets of over 1,000 bytes from one leader were dropped, one commit of 90 KB
 stopped its group to the end of the run, three times of three, as the beats still got through. When only that leader's link fell to 2 Mbit/s, a commit of 3 MB had its group refuse all calls for 32 s in one run, and for all 51 s of another.
 Before the fix another server took over in both cases, and no call failed.
+Both are on [a page of their own](a-leader-that-cannot-replicate-keeps-its-place.md).

@@ -19,3 +19,5 @@ In Java a call is a catch-up if a doubt begins in it, or ends without its commit
 **Review.** A tester reran the first case on real processes, and both clients were right. Three runs of 70 to 170 seconds then moved containers between six shares while servers were paused, cut off and killed, links broke, and shares were closed and moved.
 Fast and slow watchers in Java and TypeScript kept copies of maps, sets, lists, queues and counters, and were told of about 1,100 entries going into doubt. Every copy agreed with its snapshot, and no commit was missed or repeated. A doubt on a whole share was only read.
 A directed run found a gap in Java, 5 times of 5. A commit's doubt began and ended while the view waited, and the share in which it was on time was closed or set aside before a busy watcher got its call. `commits()` then had it after a commit that followed from it, with no mark, so the container was in two slots between the two.
+
+That is mended: a commit keeps the place that it had in a share which has gone since. `WatchingDoubtsTest.itKeepsItsPlaceThoughTheShareInWhichItWasOnTimeIsClosedBeforeTheCall` failed before.

@@ -16,3 +16,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Review.** A tester ran six `hawser watch --all` commands against real servers that were paused, cut off and killed, with all five kinds of collection. They printed about 1,400 lines of `in doubt`, threw nothing, and added up to the data at the end.
 A directed run found a small gap, 3 times of 3. If a list was emptied in the call in which a doubt on its order began, and the attempt was aborted, the order's last line stayed `in doubt`.
+
+That is mended. `WatchingDoubtsTest.theOrderOfAnEmptyListIsToldAgainWhenADoubtOnItEnds` failed before.

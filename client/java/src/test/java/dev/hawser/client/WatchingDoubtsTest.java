@@ -1,11 +1,10 @@
 package dev.hawser.client;
 
-import dev.hawser.kernel.objects.ListOrder;
-import dev.hawser.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ChangeSet;
 import dev.hawser.Changes;
+import dev.hawser.Commit;
 import dev.hawser.ShareInspector.Item;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
@@ -18,6 +17,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.TxId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -22,11 +19,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages have their shipped sizes, and the links between servers take seconds for one. */
 class NarrowServerLinkTest {
@@ -148,7 +148,10 @@ class NarrowServerLinkTest {
     @ExpectedToFail(withExceptions = AssertionError.class, value = "What goes through a third server is still repeated")
     void aLargeCommitIsNotRepeatedOnARelayedPath() {
         story.passMillis(5_000);
-        story.cluster.network().partition(story.gateway().host()::equals, story.leaderOf("share0").host()::equals);
+        story.cluster
+                .network()
+                .partition(
+                        story.gateway().host()::equals, story.leaderOf("share0").host()::equals);
         story.passMillis(3_000);
         story.cluster.meshes().narrow(story.gateway().id(), Direction.OUTWARDS, MEGABYTE / 2);
         var sentBytes = new AtomicLong();

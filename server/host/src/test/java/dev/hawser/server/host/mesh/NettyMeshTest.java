@@ -1,12 +1,10 @@
 package dev.hawser.server.host.mesh;
 
-import dev.hawser.net.channel.Addresses;
-import java.util.ArrayList;
-import java.io.OutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.net.NettyLoop;
+import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Preamble;
 import dev.hawser.net.channel.Tagged;
 import dev.hawser.replication.world.Mailbox;
@@ -15,10 +13,12 @@ import dev.hawser.server.host.Endpoint;
 import io.netty.buffer.ByteBufUtil;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +200,8 @@ class NettyMeshTest {
     void smallMessagesStopGoingAheadWhileTheLargeOnesGetNowhere() throws Exception {
         open(two, 0);
         try (var path = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            inBackground(() -> passOnlySmallPackets(path, Addresses.parse(two.address()).getPort()));
+            inBackground(() ->
+                    passOnlySmallPackets(path, Addresses.parse(two.address()).getPort()));
             one.mesh.locate(2, "127.0.0.1:" + path.getLocalPort());
             sendUntilDelivered();
 
@@ -226,7 +227,8 @@ class NettyMeshTest {
             var far = new Socket(InetAddress.getLoopbackAddress(), port);
             inBackground(() -> far.getInputStream().transferTo(near.getOutputStream()));
             inBackground(() -> {
-                try (near; far) {
+                try (near;
+                        far) {
                     byte[] packet = new byte[1_000];
                     for (int n; (n = near.getInputStream().read(packet)) > 0 && n < packet.length; ) {
                         far.getOutputStream().write(packet, 0, n);
