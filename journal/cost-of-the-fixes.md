@@ -37,3 +37,15 @@ The same four commands were run again for 022522e1 and 8bac6774, in turn, three 
 
 By the medians, a lone commit takes 0.8 ms longer, `moves` makes a fifth fewer commits, and `storm` 7% fewer. **The hot header's tail was worse in every run of the new code than in either of the old.**
 The host was noisy again, so the sizes are rough, and the first run of the old code was again cut off while it audited. `peak` carried its full rate in every run that ended, and none had a violation or an unfinished call.
+
+## After the testers' finds
+
+The first three commands were run for 43447601 and 4920f4f9, in turn, three times each. Between them lie resumed downloads, fingerprints in `Resolve`, doubts for watchers, and receipts between servers. The figures are commits a second in each run's last five seconds, as only those lines were kept.
+
+| | 43447601 | 4920f4f9 |
+|---|---|---|
+| One writer | 388; 431; 301 | 367; 353; 323 |
+| `moves` | 64,592; 67,059; 58,719 | 73,290; 67,258; 53,661 |
+| `storm` | 654; 678; 641 | 661; 680; 610 |
+
+Each new median lies within the old range, or just above it. That of the lone writer is 9% lower. `peak` was not run.
