@@ -232,6 +232,11 @@ public final class Heap {
         return (long) (freeBytes * ownBytes / Math.max(1, allBytes));
     }
 
+    /** Returns how much the shares may take that a leader has frozen for hubs, if they are several. Most of the free room is left to others. */
+    public long roomForFrozenShares(int group) {
+        return roomForLongerLog(group) / BUDGETS_IN_ROOM;
+    }
+
     /** Returns how much of its feed each replica may keep. */
     public long roomForEachFeed() {
         return part(FEEDS_PERCENT) / Math.max(1, useByReplica.size());

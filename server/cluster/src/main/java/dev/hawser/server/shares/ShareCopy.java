@@ -21,6 +21,11 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
         return deletes.size() == 0 ? this : new ShareCopy(objects, Tree.empty(), lastWrite, lastWrite);
     }
 
+    /** Returns the number of its objects and deletes. */
+    public long keyCount() {
+        return (long) objects.size() + deletes.size();
+    }
+
     /** Encodes the copy bit by bit, into at least one chunk. A chunk exceeds the size by one object at most. */
     public Chunks chunks(int chunkBytes) {
         return chunksAfter(0, chunkBytes);
@@ -36,7 +41,8 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
      *
      * @param next the key at which the next stretch begins, or null if this is the last
      */
-    public record Stretch(byte[] chunk, @Nullable Key next) {}
+    public record Stretch(
+            byte[] chunk, int keyCount, @Nullable Key next) {}
 
     /** Encodes the keys from this one on, as far as they fit into a chunk. It exceeds the size by one object at most. */
     public Stretch stretchFrom(Key from, int chunkBytes) {
@@ -47,11 +53,12 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
         Key delete = nextKey(deleted);
         ByteWriter out = new ByteWriter(4096).writeVarint(lastWrite).writeVarint(horizon);
         int headerBytes = out.size();
+        int keyCount = 0;
         while (object != null || delete != null) {
             boolean isObject = delete == null || (object != null && object.compareTo(delete) < 0);
             Key key = Objects.requireNonNull(isObject ? object : delete);
             if (out.size() > headerBytes && out.size() >= chunkBytes) {
-                return new Stretch(out.toArray(), key);
+                return new Stretch(out.toArray(), keyCount, key);
             } else if (isObject) {
                 writeObject(out, key, present.time(), present.value());
                 object = nextKey(present);
@@ -59,8 +66,9 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
                 writeDelete(out, key, deleted.time());
                 delete = nextKey(deleted);
             }
+            keyCount++;
         }
-        return new Stretch(out.toArray(), null);
+        return new Stretch(out.toArray(), keyCount, null);
     }
 
     private static @Nullable Key nextKey(Cursor<?> cursor) {

@@ -126,6 +126,43 @@ class BoundedMemoryTest {
     }
 
     @Test
+    void gatewaysOnSlowLinksAllGetAShareWhoseKeysRiseFasterThanItsChunksGo() {
+        var story = new Scenario(small());
+        SimulatedServer store = shrinkHeap(story, story.cluster.stores().get(0));
+        SimulatedClient office = story.connect();
+        List<SimulatedServer> gateways = new ArrayList<>();
+        for (int i = 0; i < 10; i++) {
+            gateways.add(story.cluster.addServer(false, true));
+            gateways.get(i).start();
+        }
+        story.cluster.awaitReady();
+        run(story, office, tx -> fill(office, tx, "share0", 0, 500));
+        List<Runnable> chunks = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
+        List<SimulatedClient> cabs = new ArrayList<>();
+        List<CompletableFuture<?>> opens = new ArrayList<>();
+
+        // In each round a gateway gets one chunk of 128 KB, and 200 KB are added ahead of it.
+        for (int rounds = 0; rounds < 10 || !opens.stream().allMatch(CompletableFuture::isDone); rounds++) {
+            int oldest = 200 * rounds;
+            if (rounds < gateways.size()) {
+                cabs.add(story.cluster.newClient(0, List.of(gateways.get(rounds))));
+                opens.add(cabs.get(rounds).open(story.shares));
+            }
+            assertThat(run(story, office, tx -> slide(office, tx, oldest))).isInstanceOf(Outcome.Committed.class);
+            story.passMillis(300);
+            chunks.forEach(Runnable::run);
+            chunks.clear();
+            assertThat(store.liveBytes()).isLessThan(HEAP_BYTES);
+            assertThat(rounds).as("rounds before all have their copies").isLessThan(80);
+        }
+
+        story.passMillis(1_000);
+        assertThat(opens).allSatisfy(open -> assertThat(open).isCompleted());
+        assertThat(cabs).allSatisfy(cab -> assertThat(contents(cab)).isEqualTo(contents(office)));
+    }
+
+    @Test
     void sharesAreRefusedBeforeTheirNamesFillAHeapAndAreTakenAgainOnceSomeAreDeleted() {
         var story = new Scenario(with(Shape.plain(3, 3, 1), StoreSettings.DEFAULT, ReplicationSettings.tiny()));
         story.cluster.stores().forEach(store -> shrinkHeap(story, store));
@@ -169,6 +206,14 @@ class BoundedMemoryTest {
                 items(client).overwrite(tx, key, round + "x".repeat(1_000));
             }
         }
+        client.share("share0").counter("a").add(tx, 1);
+        client.share("share0").counter("zzzzzz").add(tx, 1);
+    }
+
+    /** Replaces the oldest 200 of 500 items by new ones with higher keys, and adds to counters at both ends of the share. */
+    private static void slide(SimulatedClient client, Transaction tx, int oldest) {
+        IntStream.range(oldest, oldest + 200).forEach(key -> items(client).delete(tx, key));
+        fill(client, tx, "share0", oldest + 500, 200);
         client.share("share0").counter("a").add(tx, 1);
         client.share("share0").counter("zzzzzz").add(tx, 1);
     }

@@ -10,6 +10,7 @@ import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * group is busy, all of them together get a fixed rate.
  *
  * <p>A frozen share keeps alive all that is overwritten later, and any number of hubs may be slow. So each chunk for a hub is cut from the
- * share as it then is, and the hub evens them out with the feed. Only a move's pass is frozen, and a target has one at a time.
+ * share as it then is, and the hub evens them out with the feed. A move's pass is frozen, and a target has one at a time.
+ *
+ * <p>Keys may be added ahead of a hub's copy faster than its chunks go. So once it has sent as many keys as the share had at first, the
+ * rest is cut from a frozen share. Such copies take turns, unless there is room for several.
  */
 public final class Copies {
     private static final int MAX_OPEN = 256;
@@ -128,6 +132,13 @@ public final class Copies {
         return pass.copy().chunksAfter(pass.since(), chunkBytes());
     }
 
+    private boolean mayFreeze(long bytes) {
+        long frozenBytes = open.values().stream()
+                .mapToLong(copy -> copy instanceof HubCopy hub && hub.frozen != null ? hub.frozen.heldBytes : 0)
+                .sum();
+        return frozenBytes == 0 || frozenBytes + bytes <= context.heap().roomForFrozenShares(context.group());
+    }
+
     private int chunkBytes() {
         return Math.min(context.settings().chunkBytes(), MAX_CHUNK_BYTES);
     }
@@ -203,6 +214,9 @@ public final class Copies {
         abstract boolean isOver();
     }
 
+    /** A share as of an index, and the most that it can keep alive. */
+    private record Version(ShareCopy share, long index, long heldBytes) {}
+
     private final class HubCopy extends OpenCopy {
         private final int server;
         private final ToGroup.AskCopy ask;
@@ -216,10 +230,16 @@ public final class Copies {
 
         private @Nullable Key nextKey = KeyRange.ALL.from();
 
+        /** How many more keys it sends before it is taken to be chasing a writer. */
+        private long keysLeft;
+
+        private @Nullable Version frozen;
+
         HubCopy(int server, ToGroup.AskCopy ask) {
             super(ask.copy(), new Mailbox(server, Mailbox.Kind.HUB, 0));
             this.server = server;
             this.ask = ask;
+            keysLeft = present().share.keyCount();
         }
 
         @Override
@@ -238,8 +258,12 @@ public final class Copies {
         }
 
         private ToHub.CopyChunk cut(Key from) {
-            ShareCopy now = state.share(ask.share()).freeze();
-            ShareCopy.Stretch stretch = (hasDeletes ? now : now.withoutDeletes()).stretchFrom(from, chunkBytes());
+            Version version = frozen != null ? frozen : present();
+            if (frozen == null && keysLeft <= 0 && mayFreeze(version.heldBytes)) {
+                frozen = version;
+            }
+            ShareCopy.Stretch stretch = version.share.stretchFrom(from, chunkBytes());
+            keysLeft -= stretch.keyCount();
             nextKey = stretch.next();
             latestNumber++;
             return new ToHub.CopyChunk(
@@ -248,9 +272,15 @@ public final class Copies {
                     opening,
                     latestNumber,
                     isOver(),
-                    state.index(),
+                    version.index,
                     from,
                     Slice.of(stretch.chunk()));
+        }
+
+        private Version present() {
+            ShareObjects share = state.share(ask.share());
+            ShareCopy now = share.freeze();
+            return new Version(hasDeletes ? now : now.withoutDeletes(), state.index(), share.heldBytes());
         }
 
         @Override
