@@ -20,6 +20,7 @@ The tester's script was run again once, with G1. The leader stayed under 260 MB,
 
 **Review.** A tester reran the case once on real servers: no store went above 263 MB. Two gateways behind 6 and 12 Mbit/s then copied shares while they were written, deleted from, moved and deleted, in two runs of three with stores killed, paused and cut off. All 304 views from 38 opens were equal to a replay of the writes. The replacing of passes was only read.
 The fix made a new bug, though. A copy never ends while keys are added ahead of it faster than its chunks go. A share with the latest 1 or 3 MB of a log, whose feed took about 60% of a link of 8 Mbit/s, could not be opened in three runs of three, one of them of 90 s. It opened in 4 and 17 s before the fix, and still opens with falling keys or at half the rate.
+
 ## The fix made a copy chase a writer
 
 **Found by** a tester of that fix.
