@@ -163,6 +163,10 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.calls.onShortcutLost(id);
   }
 
+  awaitsUrgentAnswer(): boolean {
+    return this.calls.awaitsUrgentAnswer();
+  }
+
   onMovingAsAsked(): void {
     this.openings.onMovingAsAsked();
   }

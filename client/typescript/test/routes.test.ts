@@ -64,11 +64,13 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   };
   const held = () => ({ view: 100, shares });
   const tokens = { current: '', refreshIfDue() {}, onRejected() {} } as unknown as Tokens;
+  const calls = { areUrgent: false };
   const listener = {
     holdings: held,
     heldShares: held,
     onMessage() {},
     resumePoints: () => [],
+    awaitsUrgentAnswer: () => calls.areUrgent,
     onMovingAsAsked() {},
     onSessionLost() {},
     onHistoryLost() {},
@@ -84,7 +86,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   const first = links[0]!;
   const others = hosts.filter((host) => host !== first.host);
   const present = () => links.findLast((link) => link.isOpen && link.packets[0]?.[0] === HELLO)?.host;
-  return { connection, links, first, others, present, frozen, refusing, lacking };
+  return { connection, links, first, others, present, frozen, refusing, lacking, calls };
 }
 
 const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
@@ -106,6 +108,29 @@ test('a referred process moves only once the next gateway has its shares, and th
   links.at(-1)!.say(naming(REFERRAL, [first.host]));
   await pass(100);
   expect(hasSent(links.at(-1)!, STAY)).toBe(true);
+});
+
+test('a referred process does not leave an answer behind that it has no time to ask for again', async () => {
+  const { first, others, present, calls } = await start();
+  calls.areUrgent = true;
+  first.say(naming(REFERRAL, [others[2]!]));
+  await pass(3000);
+  expect(present()).toBe(first.host);
+
+  calls.areUrgent = false;
+  await pass(500);
+  expect(present()).toBe(others[2]);
+});
+
+test('on notice, a process waits for such an answer, but only for a second', async () => {
+  const { first, present, calls } = await start();
+  calls.areUrgent = true;
+  first.say(new Writer().byte(CLOSING));
+  await pass(500);
+  expect(present()).toBe(first.host);
+
+  await pass(750);
+  expect(present()).not.toBe(first.host);
 });
 
 test('a process with one address stays when referred, and leaves on notice', async () => {

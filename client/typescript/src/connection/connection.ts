@@ -36,6 +36,8 @@ export interface ConnectionListener {
   resumePoints(roomBytes: number): ResumePoint[];
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
   onMessage(message: ToProcess): void;
+  /** Tells whether some attempt is unanswered whose deadline might pass before another session could ask again. */
+  awaitsUrgentAnswer(): boolean;
   /** The session is about to be given up for another, at its gateway's wish. */
   onMovingAsAsked(): void;
   onSessionLost(): void;
@@ -107,6 +109,7 @@ export class Connection {
       heldShares: () => listener.heldShares().shares,
       unavailableShares: () => this.#unavailable,
       dialTicks: () => this.#dialTicks(),
+      awaitsUrgentAnswer: () => listener.awaitsUrgentAnswer(),
       send: (message) => this.send(message),
       switchTo: (url, why, wasAsked) => this.#switchTo(url, why, wasAsked),
     });

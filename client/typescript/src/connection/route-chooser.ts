@@ -13,6 +13,8 @@ const LONGEST_HOP_TICKS = 120;
 const HOP_GROWTH = 3;
 const REFERRAL_REST_TICKS = 240;
 const FREE_REFERRALS = 3;
+/** A gateway's stop must not be held up, so only so many of a candidate's pulses are let pass for an answer. */
+const MOST_PULSES_AFTER_NOTICE = 4;
 
 const REASONS = {
   silence: 'it does not answer, and another does',
@@ -37,6 +39,7 @@ export interface Traveller {
   unavailableShares(): ReadonlySet<number>;
   /** How much longer than on a fast network it takes to be welcomed. */
   dialTicks(): number;
+  awaitsUrgentAnswer(): boolean;
   send(message: ToGateway): void;
   switchTo(url: string, why: string, wasAsked: boolean): void;
 }
@@ -48,6 +51,7 @@ interface Search {
   ticks: number;
   probes: number;
   betterPulses: number;
+  pulsesLetPass: number;
   /** Whether the candidate is told only of the shares that are out of reach. A gateway that reaches none of them declines. */
   onlyAsks: boolean;
 }
@@ -177,7 +181,8 @@ export class RouteChooser {
     this.#end(reason);
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
-    const search = { reason, unasked, candidates: new Set<Session>(), ticks: 0, probes: 0, betterPulses: 0, onlyAsks };
+    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0 };
+    const search = { reason, unasked, candidates: new Set<Session>(), onlyAsks, ...counts };
     this.#searches.set(reason, search);
     this.#askNext(search);
   }
@@ -230,6 +235,7 @@ export class RouteChooser {
       candidate.isWelcomed = true;
       this.#onWelcome(search, candidate);
     } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
+      if (this.#waitsForAnswer(search)) return;
       if (!search.onlyAsks) return this.#switchTo(search, candidate);
       search.onlyAsks = false;
       search.unasked.unshift(candidate.url);
@@ -250,6 +256,13 @@ export class RouteChooser {
     // When a group comes back, the candidate may only be the first to say so.
     search.betterPulses = unavailable < atPresent ? search.betterPulses + 1 : 0;
     return search.betterPulses > 1;
+  }
+
+  /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */
+  #waitsForAnswer(search: Search): boolean {
+    if (search.reason !== 'referral' && search.reason !== 'notice') return false;
+    if (!this.traveller.awaitsUrgentAnswer()) return false;
+    return search.reason === 'referral' || ++search.pulsesLetPass <= MOST_PULSES_AFTER_NOTICE;
   }
 
   #probe(search: Search, candidate: Session): void {

@@ -20,6 +20,8 @@ import { RecentOutages } from './recent-outages.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
+/** Five to dial, and the rest for a second copy and its answer. */
+const ROUND_TRIPS_FOR_A_MOVE = 9;
 
 export interface TransactionOptions {
   /** Names the transaction in the cluster's list of hot objects. It has at most 64 characters. */
@@ -144,6 +146,12 @@ export class Calls {
     const result = await wait;
     this.#checks.delete(id);
     return [result, check.answer?.kind === 'committed'];
+  }
+
+  /** Tells whether a change of gateway might leave an outcome unknown. */
+  awaitsUrgentAnswer(): boolean {
+    const moveMs = Math.max(TUNING.lastSendMarginMs, ROUND_TRIPS_FOR_A_MOVE * this.connection.probes.roundTripMs);
+    return [...this.#byId.values()].some((call) => call.needsAnswerWithin(moveMs));
   }
 
   /** Whether the view has stopped moving, or lags by more than the link's round trips explain. */

@@ -141,6 +141,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
+    public boolean awaitsUrgentAnswer() {
+        return calls.awaitsUrgentAnswer();
+    }
+
+    @Override
     public void onWelcome(ToProcess.Welcome welcome) {
         calls.onCommitLimit(welcome.commitLimit());
         ids.onLoggedTime(welcome.time());

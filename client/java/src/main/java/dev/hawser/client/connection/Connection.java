@@ -237,6 +237,10 @@ public final class Connection {
         return listener.holdsNothing();
     }
 
+    boolean awaitsUrgentAnswer() {
+        return listener.awaitsUrgentAnswer();
+    }
+
     ToGateway.Hello helloAhead() {
         return listener.helloAhead(cluster, tokens.current());
     }
@@ -489,6 +493,9 @@ public final class Connection {
 
         /** Tells whether the process has no share yet. */
         boolean holdsNothing();
+
+        /** Tells whether some attempt is unanswered whose deadline might pass before another session could ask again. */
+        boolean awaitsUrgentAnswer();
 
         /** A session has begun. Nothing that was sent before is known to it. */
         void onWelcome(ToProcess.Welcome welcome);

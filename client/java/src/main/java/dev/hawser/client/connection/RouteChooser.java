@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class RouteChooser {
     private static final int HOP_GROWTH = 3;
 
+    /** A gateway's stop must not be held up, so only so many of a candidate's pulses are let pass for an answer. */
+    private static final int MOST_PULSES_AFTER_NOTICE = 4;
+
     /** Why another gateway is looked for. */
     private enum Reason {
         /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
@@ -257,6 +260,7 @@ final class RouteChooser {
         private int ticks;
         private long probes;
         private int betterPulses;
+        private int pulsesLetPass;
 
         /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
         private boolean onlyAsks;
@@ -331,7 +335,7 @@ final class RouteChooser {
                 } else {
                     probe(candidate);
                 }
-            } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse)) {
+            } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse) && !waitsForAnswer()) {
                 if (onlyAsks) {
                     onlyAsks = false;
                     candidate.close();
@@ -357,6 +361,13 @@ final class RouteChooser {
             // When a group comes back, the candidate may only be the first to say so.
             betterPulses = pulse.unavailable().size() < connection.unavailableShares() ? betterPulses + 1 : 0;
             return betterPulses > 1;
+        }
+
+        /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */
+        private boolean waitsForAnswer() {
+            return (reason == Reason.REFERRAL || reason == Reason.NOTICE)
+                    && connection.awaitsUrgentAnswer()
+                    && (reason == Reason.REFERRAL || ++pulsesLetPass <= MOST_PULSES_AFTER_NOTICE);
         }
 
         private void probe(Session candidate) {
