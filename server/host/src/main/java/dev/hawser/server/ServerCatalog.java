@@ -288,12 +288,12 @@ final class ServerCatalog implements Catalog {
     }
 
     /**
-     * A store that has not been heard since this server started may have run on for long while all the others were down. A restored
+     * A store that is not heard may have run on for long while all the others were down, or its time may have leapt. A restored
      * cluster may replace one that was more restores away from its backup, and whose time was ahead for that reason.
      */
     private void answerForUnborn(TxId id, Directory directory, Answer<Integer> answer) {
         boolean knowsTheTime = directory.layout().members().stream()
-                .allMatch(server -> !server.member().store() || control.paths().wasEverHeard(server.id()));
+                .allMatch(server -> !server.member().store() || control.paths().isUp(server.id()));
         if (!knowsTheTime || id.birth() - clock.now() <= TxId.BIRTH_SLACK_MICROS) {
             answer.fail(new Problem(
                     Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id"));

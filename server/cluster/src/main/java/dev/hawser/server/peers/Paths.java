@@ -213,12 +213,6 @@ public final class Paths implements Mesh {
         return ifUp(server) != null;
     }
 
-    /** Tells whether a heartbeat of the server has come since this one started. */
-    public boolean wasEverHeard(int server) {
-        Peer peer = peers.get(server);
-        return peer != null && peer.heard != null;
-    }
-
     /** Returns the servers that this one hears and is heard by. They reach no leader that it cannot reach by way of them. */
     public List<Integer> inTouch() {
         return inTouch;

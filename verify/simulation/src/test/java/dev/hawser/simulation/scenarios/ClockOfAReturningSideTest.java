@@ -99,6 +99,27 @@ class ClockOfAReturningSideTest {
     }
 
     @Test
+    void anIdFromASideThatHasLeaptIsUnknownOnTheOtherUntilTheSplitEnds() {
+        story.passMillis(2_000);
+        Set<String> hosts = first.stream().map(SimulatedServer::host).collect(Collectors.toSet());
+        Runnable heal = story.cluster
+                .network()
+                .partition(hosts::contains, host -> SimulatedServer.isServer(host) && !hosts.contains(host));
+        second.get(0).cutPower();
+        second.get(0).shiftTimeOfDay(DAY_MICROS);
+        start(second.subList(0, 1));
+        commit(onSecond, "share1");
+        TransactionId id = commit(onSecond, "share1").id();
+
+        var inSplit = onFirst.hawser().resolveAsync(id);
+        story.passMillis(30_000);
+        assertThat(inSplit).isCompletedWithValueMatching(Resolution.Unknown.class::isInstance);
+        heal.run();
+        story.passMillis(5_000);
+        assertThat(story.await(onFirst.hawser().resolveAsync(id))).isInstanceOf(Resolution.Committed.class);
+    }
+
+    @Test
     void aStoreThatSeesTheOthersIgnoresItsTimeOfDay() {
         story.passMillis(2_000);
         first.get(0).cutPower();
