@@ -14,3 +14,5 @@ The leader fences its own present too. That alone covers a resolution which pass
 **Cost.** After a force of the directory, groups can be added only while group 1 has a leader, and that takes one repeat longer. `AskFenced` between servers is new, and a group's checkpoint has one more number.
 
 **Test.** `LostFenceTest`, whose two stories failed without the question, and `LedgerTest.theHighestFencedBirthOutlastsItsRecordAndACheckpoint`. No story sets the clocks apart.
+
+**Review.** A tester repeated the first case once on real servers. The attempt aborted, and the id resolved as *nothing written* both times. Nothing else was tried.

@@ -14,3 +14,7 @@ The gap is still the only sign of a force. A thousand elections in a row that ar
 **Cost.** An election that needs such a replica waits for its disk before the poll, where it used to wait after it. From the fifth on, each election takes a round trip longer.
 
 **Test.** `VoteDurabilityTest.theTermDoesNotRiseWhileADiskHangs`, which reached term 48 in two minutes before the fix, and still did with the rule for polls alone. `norDoesItWhileACandidateIsLeftAlone` has no hung disk.
+
+**Review.** A tester repeated the first case on real servers. With hurried clocks the disk hung for over 50 minutes, the term went from 4 to 9, and the witness then stopped the group.
+Eight more outages of 15 s began during an election. The disk recovered or was slow, its server died, the old leader returned, the link was cut, or two servers restarted. Each cost at most six terms and lost no commit.
+Every group had a leader within 1.2 s of the end, or 8 s with the restarts. Five voters, and a force during such an outage, were not tried.

@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** An empty server notices real twins only after it has joined. It still hears one run of an id at a time.
 
 **Test.** `NettyMeshTest.aServerWithoutAClusterDoesNotTakeTwoClustersServersForTwins`, which failed before the fix.
+
+**Review.** A tester read the change and repeated the case on real servers. No server ended in 16 empty starts. The bug was rare, so that alone proves little.
