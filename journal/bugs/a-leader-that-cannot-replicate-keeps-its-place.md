@@ -15,4 +15,7 @@ The second is open, and no fix was tried. `SlowLeaders` could count the age of a
 
 **Test.** `NettyMeshTest.smallMessagesStopGoingAheadWhileTheLargeOnesGetNowhere`, which failed before the fix. On real servers, all calls of the first case now commit. `NarrowServerLinkTest.aLeaderWhoseLinkAloneIsNarrowGivesWayToAnother` is expected to fail.
 
+**Review.** A tester reran the first case on real servers, with and without TLS, and all calls committed. A commit of 5 MB at 20 Mbit/s still took under 15 s, and an empty server still fetched 60 MB at 40 Mbit/s in 23 s.
+Five more commits of 3 or 5 MB, on links of 8 to 20 Mbit/s with queues of up to 350 ms or 3% loss, ran once each before and after the fix. They took 9 to 30 s before and 9 to 33 s after, with no storm of elections. The second case was not run.
+
 **For users.** If only a leader's own link falls to a few Mbit/s, a commit of some megabytes makes its group refuse all calls until it has got through, although another server could take over.

@@ -21,3 +21,5 @@ Fast and slow watchers in Java and TypeScript kept copies of maps, sets, lists, 
 A directed run found a gap in Java, 5 times of 5. A commit's doubt began and ended while the view waited, and the share in which it was on time was closed or set aside before a busy watcher got its call. `commits()` then had it after a commit that followed from it, with no mark, so the container was in two slots between the two.
 
 That is mended: a commit keeps the place that it had in a share which has gone since. `WatchingDoubtsTest.itKeepsItsPlaceThoughTheShareInWhichItWasOnTimeIsClosedBeforeTheCall` failed before.
+
+**Review.** A tester reran the directed case on real processes, once with the share closed and once with its server killed, and the commits came in their order. A minute of pauses, cuts and kills left every watcher's copy right.

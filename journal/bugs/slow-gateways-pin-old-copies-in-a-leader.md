@@ -34,3 +34,7 @@ The fix made a new bug, though. A copy never ends while keys are added ahead of 
 **Cost.** Such a copy sends up to about twice the share, and more while it waits for its turn. Each group's leader may again keep one old version of one share. As with a move's pass, that one is in no account of the heap.
 
 **Test.** `BoundedMemoryTest.gatewaysOnSlowLinksAllGetAShareWhoseKeysRiseFasterThanItsChunksGo`, whose opens time out without the fix. The limit on frozen copies has no test of its own. The case above now opens in 5.7 s.
+
+**Review.** A tester reran the case twice on real servers, and the share opened in about 6 s. Four slow gateways that copied 3,000 events at once all had them after 17 s, or after 34 s when the leader was killed meanwhile.
+In three more runs keys rose in the middle of two shares, and heap histograms showed that copies were frozen. The shares were written, moved and deleted, and in two of the runs stores were killed, paused and cut off. All 208 views of 26 opens equalled a replay of the commits.
+No wrong copy was found. Waiting for a turn when room is short, and what a frozen share costs in heap, were only read.

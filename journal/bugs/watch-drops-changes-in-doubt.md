@@ -18,3 +18,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 A directed run found a small gap, 3 times of 3. If a list was emptied in the call in which a doubt on its order began, and the attempt was aborted, the order's last line stayed `in doubt`.
 
 That is mended. `WatchingDoubtsTest.theOrderOfAnEmptyListIsToldAgainWhenADoubtOnItEnds` failed before.
+
+**Review.** A tester reran the directed case once on real processes, and `[]` was printed when the doubt ended. In a minute of pauses, cuts and kills, two `hawser watch --all` commands printed about 650 lines of `in doubt`, and added up to the data at the end.
