@@ -2,7 +2,7 @@
 
 Which of the [65 promises](../docs/promises.md) does the running system keep, before and amid the third set of fixes? [The first check](checking-the-promises.md) describes the method.
 
-Somebody who wrote none of the code checked `43447601`, `5f7630c5` and `e7137cbe`, in that order, and the first of them by far the most. On `68b031e8` only two fixes were tried. Nothing later was checked.
+Somebody who wrote none of the code checked `43447601`, `5f7630c5` and `e7137cbe`, in that order, and the first of them by far the most. On `68b031e8` only two fixes were tried. Another tester added [some runs on later commits](#later-runs).
 Every server and client was a process of its own, on six cores of a busy machine. Up to three runs went at a time, except where one is marked "alone". Every run is listed here. Two reproductions were repeated with more processor time, and both results are given.
 
 ## What was broken
@@ -78,6 +78,20 @@ These are the others:
 | `e7137cbe` | `split-drift` 502 | Broke row 10 |
 | `e7137cbe` | A first start of `split-drift` 502, `full-heap` 501 and `slow-link` 502 | Did not begin, as their old records were in the way |
 | `68b031e8` | `beside-a-lost-group` 502 | Broke row 35, now only by the id from another process |
+
+## Later runs
+
+Another tester ran the same checker on seven cores, with up to three runs at a time and 35 to 46 s of faults in a load. The table of promises below does not include these runs.
+
+| Commit | Run | Result |
+|---|---|---|
+| `b7e2bfaa` | With seed 801: `mixed`, `outage-ids`, `disks`, `power`, `network`, `clocks`, `processes`. Also `expiry` 802 | No row was broken, in 28,206 commits |
+| `b7e2bfaa` | `mixed` 802, three times | Each reported row 36, because the judge was out of date. No other row was broken, in 12,587 commits |
+| `b7e2bfaa` | The runs in the reviews of [the returning side](bugs/time-stands-still-while-a-side-is-down.md) and [the far gateway](bugs/a-far-gateway-hangs-and-stops-views.md) | **Rows 24, 25 and 43 were broken** by a `resolve` in a split, after a start with a wrong time of day. Two further runs did not finish, by faults of their scenarios |
+| `aac91065` | `mixed` 803, `network` 803 | No row was broken, in 8,788 commits |
+
+In `mixed` 802, a commit that had been in doubt was given to watchers without its old values, as [the guide](../docs/guide.md#watching) now says. The judge now demands that of a late commit, for just those keys that the watcher's earlier calls had left without a value.
+With that it passed the three records, and it judged the last two runs. Nobody else has checked this change, and the judge does not check the marks of doubt.
 
 ## Audit, torture and reproductions
 

@@ -16,3 +16,6 @@ To refuse the warning and send the processes elsewhere was not chosen, since a p
 **Cost.** Three new messages between servers. A lane that lacks a majority sends one more message for each missing store every 50 ms.
 
 **Test.** The three stories of `FarGatewayTest` failed before the fix. In the tester's two runs on real processes, all 350 and 567 calls then committed, the slowest in 0.9 s.
+
+**Review.** A tester read the change, and reran both cases on real processes. All 258 and 471 calls committed. Two halves of six stores were then joined by one link, which changed seven times, with a gateway behind each half, while clocks leapt by 0.3 s.
+All 592 calls committed, the slowest in 1.3 s, and no time was out of order. Nothing was found. Longer chains of stores were not tried.

@@ -18,3 +18,8 @@ Either way the order of times between two sides still rests on clocks, which is 
 
 **Test.** In `ClockOfAReturningSideTest` both stories failed without the guess. Others set the time of day wrong by a day and by decades. The one in which it was set back, and the order is wrong again, is expected to fail.
 The tester's two runs on real processes now have no time out of order, and the process that had run on is served.
+
+**Review.** A tester reran both first cases on real processes, and no time was out of order. Three loads on three, six and four stores then met seven leaps of 90 s to two days, made by shifting the time of day: blackouts from which some stores returned first, and a lone start in a cut.
+In 7,985 commits no outcome expired, ids from before each leap could be used, and no view or age was wrong. The limit of 30 days, and a time of day that is set back, were only read.
+**The fix caused one wrong answer.** In a split, a store restarted with its time of day two hours ahead, and its half leapt. On the directory's half, a commit of five seconds ago then resolved as *expired* if the cluster had once been restored, and as *committed* after the split. In another cluster `resolve` threw, and asked whether the id was foreign.
+Each happened in two of two runs. With the right time of day, or before the fix, the restored cluster said *unknown*. The gateway trusted its clock because it had heard every store at some time (`ServerCatalog.answerForUnborn`). An attempt to show this with sound clocks did not get that far.
