@@ -110,8 +110,6 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `TroubledStormTest.aTransactionThatRunsOutOfTimeIsToldOnWhatItLost` | A newcomer may now win its lot and commit in time, which failed the test for one start in 60. It now judges the first of up to five newcomers that does not commit, by the same assertions. | As strict, by a second person's reading. The old test was wrong to take for granted that a newcomer loses, which nothing promises. Only a commit is passed over, so an unknown outcome or a refusal still fails it, as do five commits. The deadline and the assertions are the same. |
 | `SlowLinkLimitsTest.anOpenWhoseDownloadIsLostFailsAtOnce…` | Its 2 MB are two objects, and not 2,000. A download of small objects is [no longer lost](bugs/open-on-a-link-that-breaks.md) with its link, and that open now succeeds. The timing and the demands are the same. | As strict, by a second person's reading. The old load now opens, which is the fix. The new one still loses its whole download, and must fail as soon, with the same words and as fresh a view afterwards. |
 | The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | As strict, by a second person's reading. No fault or check is gone, and the new fault ends with the others. A seed that once showed a bug need not reach it any more. |
-| `SlowLinkLimitsTest.anOpenWhoseDownloadIsLostFailsAtOnce…` | Its 2 MB are two objects, and not 2,000. A download of small objects is [no longer lost](bugs/open-on-a-link-that-breaks.md) with its link, and that open now succeeds. The timing and the demands are the same. | Not yet checked by a second person. |
-| The simulation's `Nemesis` and `HostileMessages` | Half the runs also break links in the middle of downloads, and hostile hellos have resume points. Both draw from the dice, so each seed is now another run. | Not yet checked by a second person. |
 | `WatchersTest.aCommitThatWasInDoubtIsGivenWholeAndOnce` | Another commit's abort now comes in a frame before the commit's first half, and not in the same one. An abort [is now a catch-up](bugs/a-watcher-keeps-a-container-twice.md), which would take the held-back commit with it. The demands are the same. | As strict about the late commit, by a second person who ran both forms. The old form now fails, as it gets a marked catch-up and no commit, which the promise allows and the fix's page records as a cost. That an abort is not told as a commit now follows from its being a catch-up. |
 | The simulation's `Watch` | It also keeps two copies, one from `changes` and one from `commits()`, which must agree with each snapshot, doubts included. It draws nothing from the dice. The judges of the audit, torture and bench are unchanged, but see a few more catch-ups, in which no commits are named. | Stricter, by a second person's reading: checks were only added. The copies are of maps alone, and are compared at the end of a call, so they miss a wrong order between two commits that write different keys. |
 | `NettyMeshTest.aSecondServerWithOneId…` and `aServerThatWasReplacedWhilePaused…` | The server that judges the twins now knows its cluster, since one that does not [ends nobody](bugs/two-clusters-servers-pass-for-twins.md). The demands are the same. | Checked by a tester: as strict. Each gains one line of setup, and no demand or limit has changed. They no longer cover a judge without a cluster, which is now meant to end nobody, and has a test of its own. |
