@@ -24,6 +24,6 @@ and `status` says to restart it with the same folder. Otherwise `status` names i
 **Review.** A tester repeated the first case on real servers and followed the new advice, which kept all commits. So it did with three replicas, and with all servers killed just after the drain was ordered.
 But the fix opens a way to lose data, which takes a second old disk and a second force. The drained server is put back from a copy too, and its group is forced there while the directory is out of reach. The directory, which knows nothing of that, takes the recalled move, and the heir confirms commits.
 When the drained server returns, its forced term wins. The heir's replica stops with those commits in its files, and the group goes on from the old copy, while `status` says that it has no majority. The old copy won in 4 of 4 runs if its server had been cut off, and in 1 of 2 if it had been switched off.
-Before the fix the group stayed unavailable. By reading, `placedAs` counts the old holder as leaving, so its replica is not stopped for commits that the floor does not cover, and one that already leads is never stopped.
+Before the fix the group stayed unavailable. By reading, `placedAs` counts the old holder as leaving, so its replica is not stopped for commits that the floor does not cover, and one that already leads is never stopped. That has [a page of its own](a-forced-old-replica-beats-a-recalled-one.md).
 
 **For users.** If a forced directory has lost an added group or a move of group 0, the stores that had those stay stopped with all their groups, so start every server that has a sound disk before you force anything, and restore a backup if a group's only copies are on such stores.
