@@ -10,7 +10,7 @@ Every server and client was a process of its own, on six cores of a busy machine
 | Rows | What the clients saw | Where | State |
 |---|---|---|---|
 | 36 | Without any fault, a Java watcher was told that a commit had added a key which it had changed. Another thread had closed the share just as the call was prepared, between two looks at which shares are closed | `mild` 501, `close-race` | New, and [mended](bugs/a-watcher-takes-a-closing-share-for-new.md). Kept on `68b031e8` |
-| 22, 41, 44 | A long transaction that had said 2 s was cut off in its turn, and other writers waited 9 s or were aborted. By reading, each turn that it had lost to a move of the share had doubled its lease | The audit, `moved-turns` 507 | New. No fix was checked |
+| 22, 41, 44 | A long transaction that had said 2 s was cut off in its turn, and other writers waited 9 s or were aborted. By reading, each turn that it had lost to a move of the share had doubled its lease | The audit, `moved-turns` 507 | New, and [mended](bugs/turns-do-not-follow-a-move.md) after this check |
 | 35 | While a data group was down, a new share was placed in it, and its `create` failed | `beside-a-lost-group` 502 and 506 | New, and [mended](bugs/a-new-share-goes-to-a-lost-group.md). Kept on `68b031e8` |
 | 35 | While any group was down, an id from another process was refused on a healthy share. Without the directory, a confirmed commit did not resolve | `beside-a-lost-group` | The documents admit both |
 | 41 | One of three servers was down, and a second restarted with its disk intact. All calls were refused | `second-restart` 501 | A known limit, and the price of row 4 |
