@@ -87,7 +87,7 @@ Another tester ran the same checker on seven cores, with up to three runs at a t
 |---|---|---|
 | `b7e2bfaa` | With seed 801: `mixed`, `outage-ids`, `disks`, `power`, `network`, `clocks`, `processes`. Also `expiry` 802 | No row was broken, in 28,206 commits |
 | `b7e2bfaa` | `mixed` 802, three times | Each reported row 36, because the judge was out of date. No other row was broken, in 12,587 commits |
-| `b7e2bfaa` | The runs in the reviews of [the returning side](bugs/time-stands-still-while-a-side-is-down.md) and [the far gateway](bugs/a-far-gateway-hangs-and-stops-views.md) | **Rows 24, 25 and 43 were broken** by a `resolve` in a split, after a start with a wrong time of day. Two further runs did not finish, by faults of their scenarios |
+| `b7e2bfaa` | The runs in the reviews of [the returning side](bugs/time-stands-still-while-a-side-is-down.md) and [the far gateway](bugs/a-far-gateway-hangs-and-stops-views.md) | **Rows 24, 25 and 43 were broken** by a `resolve` in a split, after a start with a wrong time of day. Both cases were kept on `6c531227`. Two further runs did not finish, by faults of their scenarios |
 | `aac91065` | `mixed` 803, `network` 803 | No row was broken, in 8,788 commits |
 
 In `mixed` 802, a commit that had been in doubt was given to watchers without its old values, as [the guide](../docs/guide.md#watching) now says. The judge now demands that of a late commit, for just those keys that the watcher's earlier calls had left without a value.

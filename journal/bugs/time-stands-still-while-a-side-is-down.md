@@ -23,3 +23,4 @@ The tester's two runs on real processes now have no time out of order, and the p
 In 7,985 commits no outcome expired, ids from before each leap could be used, and no view or age was wrong. The limit of 30 days, and a time of day that is set back, were only read.
 **The fix caused one wrong answer.** In a split, a store restarted with its time of day two hours ahead, and its half leapt. On the directory's half, a commit of five seconds ago then resolved as *expired* if the cluster had once been restored, and as *committed* after the split. In another cluster `resolve` threw, and asked whether the id was foreign.
 Each happened in two of two runs. With the right time of day, or before the fix, the restored cluster said *unknown*. The gateway trusted its clock because it had heard every store at some time (`ServerCatalog.answerForUnborn`). An attempt to show this with sound clocks did not get that far.
+That was mended in `8a9583ba`. In one rerun of each case, `resolve` said *unknown* in the split and *committed* after it.
