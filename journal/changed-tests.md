@@ -114,3 +114,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The simulation's `Watch` | It also keeps two copies, one from `changes` and one from `commits()`, which must agree with each snapshot, doubts included. It draws nothing from the dice. The judges of the audit, torture and bench are unchanged, but see a few more catch-ups, in which no commits are named. | Stricter, by a second person's reading: checks were only added. The copies are of maps alone, and are compared at the end of a call, so they miss a wrong order between two commits that write different keys. |
 | `NettyMeshTest.aSecondServerWithOneId…` and `aServerThatWasReplacedWhilePaused…` | The server that judges the twins now knows its cluster, since one that does not [ends nobody](bugs/two-clusters-servers-pass-for-twins.md). The demands are the same. | Checked by a tester: as strict. Each gains one line of setup, and no demand or limit has changed. They no longer cover a judge without a cluster, which is now meant to end nobody, and has a test of its own. |
 | `LostDrainTest` | Its store now [needs only a restart](bugs/a-forced-directory-forgets-a-drain.md). One test demands that advice in place of the warning, which `ForgottenDrainTest` demands of a store that stays stopped. The other, a former expected failure, restarts the store before it demands leaders. | Checked by a tester, by reading: the first is as strict, and forbids any advice to empty. The second now allows a restart, which is the documented step. The old warning is still demanded where it applies. |
+| `OrderOfTimesTest.norIfTheEarlierCommitIsResolvedOnAThirdSide` | This former expected failure awaits the `resolve` until its deadline, and not for 5 s, since [it now ends unknown](bugs/views-against-real-time.md). It loses only the writer's votes at the third store, so that a second story can read there. The demand is the same, and it still fails without the fix. | Not yet checked. |

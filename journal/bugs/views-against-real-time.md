@@ -28,7 +28,7 @@ A write is neither sent nor confirmed on a round that has left out one of its ow
 
 A process may itself reach both sides, so its shortcuts move no view that is over 0.75 s old. All this takes one server's second to last longer than another's 0.8 s. It takes no clocks that agree.
 
-*What is left by choice* is the order of **times** across a cut that no message passes. It could be cured by stopping healthy shares: a lane would wait for a majority of the stores, and nothing would commit while half of them are away. That would also end the case of `resolve` below.
+*What is left by choice* is the order of **times** across a cut that no message passes. It could be cured by stopping healthy shares: a lane would wait for a majority of the stores, and nothing would commit while half of them are away. That would also end the case of the reader below.
 We have decided that a lost group must harm only its own shares, so the case stays, as an expected failure. No cure keeps that rule. Take three things as given:
 
 1. A group goes on committing if a gateway and a majority of its replicas run and are connected, whichever other servers are lost (promise 35).
@@ -41,8 +41,14 @@ So A has the same time in both, and so has B. The first run needs A's to be the 
 The same holds if X follows A with a call R that only reads what A wrote. R's time is at least A's, so it cannot be below B's in the first run if B's is below A's in the second. A store in Y that was told A's time and has lost its disk changes nothing, as Y then knows as little.
 Only stopping X or Y would do, which 1 forbids. The clocks were in step until the cut, and a hot group's lag is not used meanwhile, so it takes clocks that come apart by more than the gap between the two calls. They do by drift, by a leap, or if a side restarts and [guesses wrongly how long it was down](time-stands-still-while-a-side-is-down.md).
 
-*What is left to try.* A `resolve` does not know the groups of the commit that it finds. So on a side it can report one that also wrote in a group that is left out, which warns nobody. A view of that group and a third can then go wrong, if
-those two cannot hear each other either, a clock leaps, and the view's gateway is over a second late and passes nothing on. The ledger would have to keep each commit's groups, so that a `resolve` can wait as a verdict does. To hold back every `resolve` on a side instead would harm the shares of healthy groups.
+*A `resolve`* did not know the groups of the commit that it found. So on a side it could report one that also wrote in a group that was left out, which warned nobody. A view of that group and a third then went wrong, if
+those two could not hear each other either, a clock leapt, and the view's gateway was over a second late and passed nothing on. The ledger now keeps the groups of a commit that spans several, and a `resolve` waits as a verdict does.
+That costs such an outcome 3 bytes more than its 11 for two groups, and a byte for each further one (two above group 127). An outcome in one group costs no more. A block of the ledger now counts its real length, as one wide commit can overfill it.
+While half of the stores are away, a commit that spanned a lost group may now resolve as unknown until they return. Checkpoints and the message `Fenced` have changed.
+
+*What is left to try.* The developer of that fix broke it with the same story. If a call on the third side merely *reads* what the commit wrote there, and returns, the same view follows. The commit itself has then been reported to nobody, but it precedes the call that read it.
+That call uses only a healthy share and cannot wait, and the group that is left out cannot be reached. A gateway that is late cannot tell such a leap from its own delay. So the warning must come from that group itself:
+a leader whose store has not lately been answered by a majority would name a side of its own accord, and a lane on a side would wait for that after each commit with a group that it leaves out. Stores run no time rounds today, and this has not been built.
 
 **Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
@@ -61,8 +67,8 @@ If half of the stores are lost at once, the groups that survive wait once, for 1
 A view with shares on both sides of a cut stands still at a gateway that hears both but cannot relay. Five of the peers' messages have changed for that, or are new.
 After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
-**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing and a gateway that cannot relay each failed without their own rule.
-Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a `resolve`. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
+**Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing, a gateway that cannot relay and a `resolve` on a third side each failed without their own rule.
+Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a read on a third side. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
 
@@ -94,4 +100,4 @@ The argument about times is valid, but it shows only that promises 10, 35 and 43
 So the wrong times are a choice for availability, and not beyond cure. The argument did not cover the first fault either.
 Links with long delays, lost disks in a cut and the case of `resolve` were not run.
 
-**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though views hide the wrong order unless the cluster is split three ways and the earlier commit was learned of by `resolve`.
+**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though views hide the wrong order unless the cluster is split three ways and the earlier commit, which spanned two of the sides, was never confirmed but only read by another call.

@@ -29,16 +29,25 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0. */
-    record Fenced(Question question, int group, Finding finding, long time, int attempt) implements ToLane {
+    /**
+     * Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0.
+     *
+     * @param commitGroups all that voted on that attempt, if it spanned groups, and else none
+     */
+    record Fenced(Question question, int group, Finding finding, long time, int attempt, List<Integer> commitGroups)
+            implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
-            this(Question.about(id), group, finding, time, attempt);
+            this(Question.about(id), group, finding, time, attempt, List.of());
         }
 
         @Override
         public void write(ByteWriter out) {
             question.write(out.writeByte(2));
-            out.writeVarint(group).writeEnum(finding).writeVarint(time).writeVarint(attempt);
+            out.writeVarint(group)
+                    .writeEnum(finding)
+                    .writeVarint(time)
+                    .writeVarint(attempt)
+                    .writeInts(commitGroups);
         }
     }
 
@@ -154,7 +163,12 @@ public sealed interface ToLane extends Message {
             case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
             case 2 ->
                 new Fenced(
-                        Question.read(in), in.readInt(), in.readEnum(Finding.values()), in.readVarint(), in.readInt());
+                        Question.read(in),
+                        in.readInt(),
+                        in.readEnum(Finding.values()),
+                        in.readVarint(),
+                        in.readInt(),
+                        in.readList(ByteReader::readInt));
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));

@@ -7,6 +7,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
@@ -57,6 +58,27 @@ class TimeRoundsTest {
         scene.first.tell(new ToLane.Fenced(id, 1, ToLane.Finding.COMMITTED, time, 1));
 
         assertHeardOnlyOnceTold(ToProcess.Resolved.class, time);
+    }
+
+    @Test
+    void withoutAMajorityAResolvedCommitWaitsOnlyIfOneOfItsGroupsIsLeftOut() {
+        scene.silentStores.addAll(List.of(12, 13));
+        TxId within = scene.newId(0);
+        TxId beyond = scene.newId(0);
+        long time = scene.clock.now();
+        process.say(new ToGateway.Resolve(1, within));
+        process.say(new ToGateway.Resolve(2, beyond));
+
+        scene.first.tell(
+                new ToLane.Fenced(Question.about(within), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 2)));
+        scene.first.tell(
+                new ToLane.Fenced(Question.about(beyond), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 9)));
+        scene.runMillis(1_500);
+
+        assertThat(process.take(ToProcess.Resolved.class)).singleElement().matches(answer -> answer.request() == 1);
+        scene.silentStores.clear();
+        scene.runMillis(200);
+        assertThat(process.take(ToProcess.Resolved.class)).singleElement().matches(answer -> answer.request() == 2);
     }
 
     @Test

@@ -19,6 +19,8 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -321,10 +323,22 @@ class OrderOfTimesTest {
         assertThat(seen).doesNotContain(List.of(0L, 1L));
     }
 
-    /** The commit is in the first and the third store's groups, and the third reports it when it has lost the first. */
+    @Test
+    void norIfTheEarlierCommitIsResolvedOnAThirdSide() {
+        assertThat(seenAfter((process, id) -> process.hawser().resolveAsync(id)))
+                .doesNotContain(List.of(0L, 1L));
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
-    void norIfTheEarlierCommitIsResolvedOnAThirdSide() {
+    void norIfACallOnAThirdSideHasReadIt() {
+        assertThat(seenAfter((process, id) -> process.hawser()
+                        .runAsync(tx -> process.share("share0").counter("n").get(tx))))
+                .doesNotContain(List.of(0L, 1L));
+    }
+
+    /** A commit is in the first and the third store's groups, and a process learns of it from the third, which has lost the first. */
+    private List<List<Long>> seenAfter(BiFunction<SimulatedClient, TransactionId, CompletableFuture<?>> learn) {
         story.cluster.addServer(true, false).start();
         story.cluster.addServer(true, false).start();
         SimulatedServer between = addGateway();
@@ -336,14 +350,16 @@ class OrderOfTimesTest {
         Set<String> two = Set.of(ahead.host(), third.host());
         Predicate<String> isOfTheRest =
                 host -> SimulatedServer.isServer(host) && !two.contains(host) && !host.equals(between.host());
+        TransactionId id = writer.hawser().newTransactionId();
         Wiretap.lose(story.cluster, (to, message) -> {
             if (message instanceof ToGroup.Validate && to.server() == ahead.id()) {
                 story.cluster.network().partition(two::contains, isOfTheRest);
                 story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(10));
             }
-            return message instanceof ToLane.Voted && to.server() == third.id();
+            return message instanceof ToLane.Voted voted
+                    && to.server() == third.id()
+                    && voted.attempt().id().origin() == id.origin();
         });
-        TransactionId id = writer.hawser().newTransactionId();
         var unused = writer.hawser().runAsync(TransactionOptions.DEFAULT.withId(id), tx -> {
             writer.share("share0").counter("n").add(tx, 1);
             writer.share("share2").counter("n").add(tx, 1);
@@ -351,11 +367,11 @@ class OrderOfTimesTest {
         story.passMillis(50);
         story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
 
-        story.await(connect(third, "share0").hawser().resolveAsync(id));
+        story.cluster.await(
+                learn.apply(connect(third, "share0"), id), Micros.ofSeconds(11), "the call ends by its deadline");
         commit(second, "share1");
         story.passMillis(6_000);
-
-        assertThat(seen).doesNotContain(List.of(0L, 1L));
+        return seen;
     }
 
     @Test

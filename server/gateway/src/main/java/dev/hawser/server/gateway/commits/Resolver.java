@@ -223,7 +223,7 @@ public final class Resolver {
             if (nowMicros - startedAtMicros >= routes.silence().patienceMicros()) {
                 fail(new Problem(
                         Problem.Code.UNAVAILABLE,
-                        concluded ? "no store answers" : "the outcome still depends on groups " + awaited()));
+                        concluded ? "too few stores answer" : "the outcome still depends on groups " + awaited()));
             } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();
             }
@@ -244,12 +244,24 @@ public final class Resolver {
             Outcome outcome = Objects.requireNonNull(findings).outcome();
             if (outcome != null && !concluded) {
                 concluded = true;
-                // Like a verdict, the news of a commit waits until later calls must get later times.
-                timeWait = rounds.tell(outcome.time(), unused -> {
+                answerOnceTold(outcome, findings.commitGroups());
+            }
+        }
+
+        /**
+         * Like a verdict, the news of a commit waits until later calls must get later times. A group that a round has left out has warned
+         * no view, so a commit there must wait for another round.
+         */
+        private void answerOnceTold(Outcome outcome, List<Integer> groups) {
+            timeWait = rounds.tell(outcome.time(), learned -> {
+                if (learned.holdsFor(groups)) {
                     end();
                     answers.forEach(answer -> answer.accept(outcome));
-                });
-            }
+                } else {
+                    timeWait = routes.loop()
+                            .schedule(routes.silence().tickMicros(), () -> answerOnceTold(outcome, groups));
+                }
+            });
         }
 
         private void end() {

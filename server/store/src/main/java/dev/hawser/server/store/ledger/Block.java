@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Some verdicts of one origin, encoded. Each is the difference from the previous birth, the attempt and kind in one
- * number, and then the commit's distance from its birth, or the denial's reason. Last comes the attempt's digest.
+ * number, and then the commit's distance from its birth, or the denial's reason. Then comes the attempt's digest.
+ * A commit across groups has a kind of its own here, and ends with the list of its groups.
  *
  * <p>Its verdicts never change, so any thread may write it out. Only the group's own may search it.
  */
 final class Block {
-    /** At most about how much of the heap a sealed block takes, with its filter. */
-    static final int HELD_BYTES = Builder.FULL_BYTES + BirthFilter.BYTES + 128;
-
     private static final Verdict.Kind[] KINDS = Verdict.Kind.values();
+    private static final int COMMITTED_ACROSS_GROUPS = KINDS.length;
+    private static final int KIND_CODES = KINDS.length + 1;
 
     private final Slice data;
     private final long lowestBirth;
@@ -43,6 +43,11 @@ final class Block {
         this.highestBirth = highestBirth;
         this.newestCommit = newestCommit;
         this.highestBirthSoFar = highestBirthSoFar;
+    }
+
+    /** Returns at most about how much of the heap it takes when sealed, with its filter. */
+    int heldBytes() {
+        return Math.max(Builder.FULL_BYTES, data.length()) + BirthFilter.BYTES + 128;
     }
 
     /** Adds the verdicts on the birth, and tells whether the block was decoded in vain. */
@@ -108,12 +113,25 @@ final class Block {
             long header = in.readVarint();
             long detail = in.readSigned();
             int digest = in.readFixed32();
-            if (isWanted.test(birth)) {
-                Verdict.Kind kind = KINDS[(int) (header % KINDS.length)];
-                int attempt = (int) (header / KINDS.length);
-                found.accept(new Verdict(
-                        kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail, digest));
+            if (!isWanted.test(birth)) {
+                skipGroups(header, in);
+                continue;
             }
+            int attempt = (int) (header / KIND_CODES);
+            Verdict.Kind kind = hasGroups(header) ? Verdict.Kind.COMMITTED : KINDS[(int) (header % KIND_CODES)];
+            List<Integer> groups = hasGroups(header) ? in.readList(ByteReader::readInt) : List.of();
+            found.accept(new Verdict(
+                    kind, birth, attempt, kind == Verdict.Kind.COMMITTED ? birth + detail : detail, digest, groups));
+        }
+    }
+
+    private static boolean hasGroups(long header) {
+        return header % KIND_CODES == COMMITTED_ACROSS_GROUPS;
+    }
+
+    private static void skipGroups(long header, ByteReader in) {
+        for (int left = hasGroups(header) ? in.readInt() : 0; left > 0; left--) {
+            in.readInt();
         }
     }
 
@@ -125,8 +143,12 @@ final class Block {
 
     private static void forEachBirth(Slice data, LongConsumer action) {
         long birth = 0;
-        for (ByteReader in = data.reader(); in.hasMore(); in.readVarint(), in.readSigned(), in.readFixed32()) {
+        for (ByteReader in = data.reader(); in.hasMore(); ) {
             birth += in.readSigned();
+            long header = in.readVarint();
+            in.readSigned();
+            in.readFixed32();
+            skipGroups(header, in);
             action.accept(birth);
         }
     }
@@ -159,10 +181,13 @@ final class Block {
         void add(Verdict verdict) {
             boolean committed = verdict.kind() == Verdict.Kind.COMMITTED;
             out.writeSigned(verdict.birth() - previousBirth);
-            out.writeVarint(
-                    (long) verdict.attempt() * KINDS.length + verdict.kind().ordinal());
+            int code = verdict.groups().isEmpty() ? verdict.kind().ordinal() : COMMITTED_ACROSS_GROUPS;
+            out.writeVarint((long) verdict.attempt() * KIND_CODES + code);
             out.writeSigned(committed ? verdict.detail() - verdict.birth() : verdict.detail());
             out.writeFixed32(verdict.digest());
+            if (code == COMMITTED_ACROSS_GROUPS) {
+                out.writeInts(verdict.groups());
+            }
             previousBirth = verdict.birth();
             lowestBirth = Math.min(lowestBirth, verdict.birth());
             highestBirth = Math.max(highestBirth, verdict.birth());

@@ -116,12 +116,19 @@ public final class Ledger {
                 .orElse(0);
     }
 
-    public void recordCommit(Attempt attempt, long time) {
-        add(
-                        attempt.id(),
-                        new Verdict(
-                                Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time, attempt.digest()))
-                .acknowledge(attempt.heardThrough());
+    /** Returns all the groups that voted on the id's commit, or none if this one alone did or there is no record of a commit. */
+    public List<Integer> commitGroupsOf(TxId id) {
+        return verdictsOn(id).stream()
+                .flatMap(verdict -> verdict.groups().stream())
+                .toList();
+    }
+
+    /** Records a commit on which these groups have voted. */
+    public void recordCommit(Attempt attempt, long time, List<Integer> groups) {
+        List<Integer> kept = groups.size() > 1 ? groups : List.of();
+        var verdict = new Verdict(
+                Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time, attempt.digest(), kept);
+        add(attempt.id(), verdict).acknowledge(attempt.heardThrough());
     }
 
     public void recordDenial(AttemptId attempt, Denial.Reason reason) {

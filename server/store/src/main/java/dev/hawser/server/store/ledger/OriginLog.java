@@ -26,6 +26,7 @@ final class OriginLog {
     /** One for each run of {@link Shelf#BLOCKS} sealed blocks, as far as searches have needed them. */
     private List<Shelf> shelves = List.of();
 
+    private long sealedBytes;
     private long shelfBytes;
     private long vainDecodings;
     private long highestBirth;
@@ -36,10 +37,7 @@ final class OriginLog {
         if (filling == null && sealed.isEmpty()) {
             return 0;
         }
-        return HELD_BYTES
-                + shelfBytes
-                + (long) sealed.size() * Block.HELD_BYTES
-                + (filling == null ? 0 : filling.heldBytes());
+        return HELD_BYTES + shelfBytes + sealedBytes + (filling == null ? 0 : filling.heldBytes());
     }
 
     void add(Verdict verdict) {
@@ -54,9 +52,14 @@ final class OriginLog {
         }
         highestBirth = Math.max(highestBirth, verdict.birth());
         if (filling.isFull()) {
-            sealed.add(filling.seal(highestBirth));
+            addSealed(filling.seal(highestBirth));
             filling = null;
         }
+    }
+
+    private void addSealed(Block block) {
+        sealed.add(block);
+        sealedBytes += block.heldBytes();
     }
 
     /** Returns the verdicts on an id. Of its minter's denials, and of its adopter's, they have only that of the latest attempt. */
@@ -136,12 +139,13 @@ final class OriginLog {
     boolean forget(long floor, long longFloor) {
         List<Block> before = List.copyOf(sealed);
         sealed.clear();
+        sealedBytes = 0;
         shelves = List.of();
         shelfBytes = 0;
         for (Block block : before) {
             Block rest = restOf(block, floor, longFloor);
             if (rest != null) {
-                sealed.add(rest);
+                addSealed(rest);
             }
         }
         boolean forgot = !sealed.equals(before);
@@ -186,7 +190,7 @@ final class OriginLog {
         highestBirth = piece.highestBirth();
         heardThrough = piece.heardThrough();
         if (piece.sealed()) {
-            sealed.addAll(piece.blocks());
+            piece.blocks().forEach(this::addSealed);
         } else {
             piece.blocks().forEach(block -> filling = Block.Builder.resume(block));
         }

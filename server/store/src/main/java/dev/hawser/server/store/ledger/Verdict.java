@@ -1,6 +1,7 @@
 package dev.hawser.server.store.ledger;
 
 import dev.hawser.kernel.commit.Attempt;
+import java.util.List;
 
 /**
  * One record of the ledger.
@@ -8,8 +9,13 @@ import dev.hawser.kernel.commit.Attempt;
  * @param attempt the attempt's number, or 0 for a fence
  * @param detail the time of a commit, the reason for a denial, or the number of the adopter whom a fence lets through
  * @param digest that of the attempt, or 0 for a fence
+ * @param groups all that voted on a commit across groups, and else none
  */
-record Verdict(Kind kind, long birth, int attempt, long detail, int digest) {
+record Verdict(Kind kind, long birth, int attempt, long detail, int digest, List<Integer> groups) {
+    Verdict(Kind kind, long birth, int attempt, long detail, int digest) {
+        this(kind, birth, attempt, detail, digest, List.of());
+    }
+
     Verdict(Kind kind, long birth, int attempt, long detail) {
         this(kind, birth, attempt, detail, 0);
     }

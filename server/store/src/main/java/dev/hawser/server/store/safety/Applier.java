@@ -200,7 +200,7 @@ public final class Applier {
                     attempt.snapshot());
             state.last = time;
             publish(attempt, time, (part, entry) -> makeWrites(attempt, part, time, entry));
-            state.ledger.recordCommit(attempt, time);
+            state.ledger.recordCommit(attempt, time, command.groups());
             return new Vote.Committed(time);
         }
         long proposal = Math.max(state.last + 1, earliestProposal);
@@ -257,7 +257,7 @@ public final class Applier {
                 liftDoubt(attempt, entry);
             }
         });
-        state.ledger.recordCommit(attempt, time);
+        state.ledger.recordCommit(attempt, time, prepared.groups());
     }
 
     private void raise(AttemptId id, long time) {

@@ -18,6 +18,7 @@ import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,14 +226,17 @@ public final class GroupState {
         } else {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(question, group, finding, time, ledger.committedAttemptOf(id));
+        return new ToLane.Fenced(
+                question, group, finding, time, ledger.committedAttemptOf(id), ledger.commitGroupsOf(id));
     }
 
     /** A client that breaks the rules for ids can have other work commit under the id, even beside this attempt. */
     private ToLane.Fenced findingOn(AttemptId attempt, int group) {
         Question question = Question.about(attempt);
+        List<Integer> groups = ledger.commitGroupsOf(attempt.id());
         if (voteOn(attempt) instanceof Vote.Committed committed) {
-            return new ToLane.Fenced(question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number());
+            return new ToLane.Fenced(
+                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), groups);
         }
         long othersTime = ledger.commitTimeOf(attempt.id());
         ToLane.Finding finding;
@@ -243,6 +247,6 @@ public final class GroupState {
         } else {
             finding = othersTime > 0 ? ToLane.Finding.OTHER_WORK : ToLane.Finding.NOTHING;
         }
-        return new ToLane.Fenced(question, group, finding, othersTime, 0);
+        return new ToLane.Fenced(question, group, finding, othersTime, 0, groups);
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,29 @@ class LedgerTest {
     }
 
     @Test
+    void keepsTheGroupsOfACommitAcrossGroupsAndCountsTheirBytes() {
+        List<Integer> all = IntStream.rangeClosed(1, 256).boxed().toList();
+        List<List<Integer>> kinds = List.of(List.of(7), List.of(2, 200), all);
+        for (int birth = 1; birth <= 3_000; birth++) {
+            ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, 0, List.of()), birth + 20, kinds.get(birth % 3));
+        }
+        var restored = new Ledger();
+        var bytes = new AtomicLong();
+        ledger.chunks(1000).forEachRemaining(chunk -> {
+            bytes.addAndGet(chunk.length);
+            restored.load(new ByteReader(chunk));
+        });
+
+        assertThat(restored.heldBytes()).isEqualTo(ledger.heldBytes());
+        // Three of the widest fill a block, and each block may come to have a filter.
+        assertThat(ledger.heldBytes()).isGreaterThan(bytes.get() + 333L * BirthFilter.BYTES);
+        for (int birth = 1; birth <= 3_000; birth++) {
+            assertThat(restored.commitTimeOf(id(birth))).isEqualTo(birth + 20);
+            assertThat(restored.commitGroupsOf(id(birth))).isEqualTo(birth % 3 == 0 ? List.of() : kinds.get(birth % 3));
+        }
+    }
+
+    @Test
     void takesAFewBytesForEachCommit() {
         for (long birth = 1_000_000; birth < 101_000_000; birth += 1000) {
             commit(birth, birth + 20_000, 0);
@@ -79,7 +103,8 @@ class LedgerTest {
         for (long birth = 1; birth <= 1_000; birth++) {
             boolean adopted = birth == 10 || birth == 999;
             int number = adopted ? Attempt.ADOPTED_BASE + 1 : 1;
-            ledger.recordCommit(new Attempt(id(birth), number, 0, 0, adopted ? 0 : 5_000, List.of()), birth + 20);
+            ledger.recordCommit(
+                    new Attempt(id(birth), number, 0, 0, adopted ? 0 : 5_000, List.of()), birth + 20, List.of(1));
         }
 
         ledger.raiseFloors(10_000, 0);
@@ -176,7 +201,7 @@ class LedgerTest {
     }
 
     private void commit(long birth, long time, long heardThrough) {
-        ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time);
+        ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time, List.of(1));
     }
 
     private static TxId id(long birth) {
