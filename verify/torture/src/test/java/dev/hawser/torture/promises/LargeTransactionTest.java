@@ -22,8 +22,12 @@ class LargeTransactionTest {
     private static final int OBJECTS_PER_SHARE = 600;
     private static final int OBJECT_BYTES = 10 << 10;
 
+    /**
+     * The servers claim their heaps at the start, as {@code hawser server} does. A heap that grows can stop a whole server
+     * for seconds where new memory is slow to come, and an election is then right.
+     */
     @RegisterExtension
-    static final Rig RIG = Rig.withoutWiretap(ClusterPlan.servers(3).groups(3));
+    static final Rig RIG = Rig.withoutWiretap(ClusterPlan.servers(3).groups(3).setting("memory", "1g"));
 
     @Test
     void eighteenMegabytesOverThreeGroupsReachAWatcherWholeAndCauseNoElection() {
