@@ -51,6 +51,19 @@ test('a lost share leaves the view, says so by name, and only the last whole sna
   await expect(hawser.tryTransact(() => hawser.lastWholeSnapshot())).rejects.toThrow(TypeError);
 });
 
+test('a component that mounts meanwhile gets a handle on it at once, which keeps it open', async () => {
+  const { gateway, hawser, shares, loseShip, askShipBack } = await start();
+  await loseShip();
+
+  const second = hawser.holdAgain('ship')!;
+  shares[1]!.close();
+  await askShipBack();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.endFrame(400);
+
+  expect(second.map('slots').get(hawser.snapshot(), 'a')).toBe('box');
+});
+
 test('it comes back by what has changed, and a watcher hears of both', async () => {
   const { gateway, hawser, ship, loseShip, askShipBack } = await start();
   const heard: unknown[] = [];

@@ -5,6 +5,12 @@ import logo from './logo.svg';
 import type { Port } from './port/port';
 
 const STATE_NAMES = { connected: 'Live', degraded: 'Degraded', disconnected: 'Cut off', closed: 'Closed' };
+const TROUBLES = {
+  connected: '',
+  degraded: 'Part of the port has no leader.',
+  disconnected: 'Cut off from the cluster.',
+  closed: 'The connection has ended, so load the page again.',
+};
 
 export function Header({ port, state }: { port: Port; state: ConnectionState }) {
   const [isPlugged, setPlugged] = useState(true);
@@ -31,19 +37,21 @@ export function Header({ port, state }: { port: Port; state: ConnectionState }) 
 
 export function CutOffBanner({ hawser, state }: { hawser: Hawser; state: ConnectionState }) {
   const unavailable = useUnavailableShares(hawser);
-  if (state !== 'disconnected' && unavailable.length > 0) {
+  if (state === 'connected' && unavailable.length === 0) return null;
+  const missing = unavailable.length > 0 && `The containers of ${unavailable.join(', ')} are not shown. `;
+  const isAnswering = state === 'connected' || state === 'degraded';
+  if (missing && isAnswering) {
     return (
       <p className="banner" role="alert">
-        Part of the port has no leader. The containers of {unavailable.join(', ')} are not shown, and moves there are
-        refused. The rest is live.
+        Part of the port has no leader. {missing}Moves there are refused, and the rest is live.
       </p>
     );
   }
-  if (state === 'connected') return null;
   return (
     <p className="banner" role="alert">
-      {state === 'degraded' ? 'Part of the port has no leader.' : 'Cut off from the cluster.'} This is the port as it
-      was up to <Age hawser={hawser} /> ago, and moves {state === 'degraded' && 'there '}are refused.
+      {TROUBLES[state]} {missing}
+      {missing ? 'The rest is' : 'This is the port'} as it was up to <Age hawser={hawser} /> ago, and moves{' '}
+      {isAnswering && 'there '}are refused.
     </p>
   );
 }

@@ -95,12 +95,12 @@ export class Openings {
     });
   }
 
-  /** Takes one more handle on a share that has one and is in the latest snapshot, however old that is. */
+  /** Takes one more handle on a share that has one, however old its copy is, and also if it is unavailable. */
   holdAgain(name: string): ShareIdentity | undefined {
-    const [users, copy] = [this.#users.get(name), this.views.latest.copies.get(name)];
-    if (!users || !copy) return undefined;
+    const [users, share] = [this.#users.get(name), this.views.sessionShares().get(name)];
+    if (!users || share === undefined) return undefined;
     this.#users.set(name, users + 1);
-    return copy.identity;
+    return this.views.identityOf(share);
   }
 
   /** Hears that some of a frame has come. */

@@ -1,0 +1,20 @@
+import type { ConnectionState, Hawser } from '@hawser/client';
+import { createElement } from 'react';
+import { renderToStaticMarkup } from 'react-dom/server';
+import { expect, test } from 'vitest';
+import { CutOffBanner } from '../src/Header';
+
+function bannerWithoutTheRail(state: ConnectionState): string {
+  const hawser = { snapshot: () => ({ unavailableShares: ['port/rail'], ageMs: 3600 }) } as unknown as Hawser;
+  return renderToStaticMarkup(createElement(CutOffBanner, { hawser, state }));
+}
+
+test.each<ConnectionState>(['connected', 'degraded', 'disconnected', 'closed'])(
+  'a page that is %s names the areas whose containers it does not show',
+  (state) => expect(bannerWithoutTheRail(state)).toContain('The containers of port/rail are not shown'),
+);
+
+test.each<ConnectionState>(['disconnected', 'closed'])('a page that is %s calls nothing live', (state) => {
+  expect(bannerWithoutTheRail(state)).not.toContain('live');
+  expect(bannerWithoutTheRail(state)).not.toContain('This is the port');
+});
