@@ -124,6 +124,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public boolean awaitsRestore() {
+        Directory directory = control.copy().latest();
+        return directory == null || directory.provenance().phase() != Provenance.Phase.SERVING;
+    }
+
+    @Override
     public boolean mayLackFenceOf(TxId id, int group) {
         long bornAfter = Objects.requireNonNull(control.copy().latest())
                 .layout()

@@ -29,6 +29,9 @@ public interface Catalog extends Roster {
     /** Returns 0, or if the cluster was restored from a backup, a time above every birth in that. */
     long startTime();
 
+    /** Tells whether the cluster may still be waiting for a restore, or for its end. */
+    boolean awaitsRestore();
+
     /** Tells whether the group was added after an id as young as this was fenced. The copy must have the group. The answer never changes. */
     boolean mayLackFenceOf(TxId id, int group);
 

@@ -140,6 +140,27 @@ class AccessTest {
     }
 
     @Test
+    void anIdOfAReplacedClusterHasExpiredAlsoIfItIsYoungerThanTheBackup() {
+        TxId old = scene.newId(CLERK + 1);
+        scene.catalog.startTime = old.birth() - 1;
+
+        clerk.say(new ToGateway.Resolve(1, old));
+
+        assertThat(clerk.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.EXPIRED);
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+    }
+
+    @Test
+    void anIdOfAnotherOwnerMustWaitForTheRestore() {
+        scene.catalog.awaitsRestore = true;
+
+        clerk.say(new ToGateway.Resolve(1, scene.newId(CLERK + 1)));
+
+        assertThat(failure()).isEqualTo(Code.UNAVAILABLE);
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+    }
+
+    @Test
     void commandsTakeTheAdminRightOnEveryShare() {
         ScriptedProcess partial = scene.processAs(token(9, new Grant(Right.ADMIN, "yard*")));
         partial.say(new ToGateway.Admin(1, "status", "{}"));

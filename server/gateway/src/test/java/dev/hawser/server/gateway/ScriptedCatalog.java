@@ -26,6 +26,7 @@ final class ScriptedCatalog implements Catalog {
     int groupsAtFence;
 
     long startTime;
+    boolean awaitsRestore;
     final List<Integer> deleted = new ArrayList<>();
 
     ScriptedCatalog(int groupCount) {
@@ -67,6 +68,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public long startTime() {
         return startTime;
+    }
+
+    @Override
+    public boolean awaitsRestore() {
+        return awaitsRestore;
     }
 
     @Override

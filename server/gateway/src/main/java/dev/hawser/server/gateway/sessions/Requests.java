@@ -212,16 +212,11 @@ final class Requests {
     private void resolve(Resolve resolve, int bytes) {
         // A birth from the future is left to the directory, which waits: this server may only be late to hear the time.
         Identity identity = caller.identity();
-        boolean mayFence = resolve.id().owner() == identity.owner() || identity.isAdmin();
-        if (!mayFence && resolve.id().birth() < services.catalog().startTime()) {
-            // The id is from the cluster that was backed up, where the same identity had another number.
-            caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0, 0));
+        if (resolve.id().owner() != identity.owner() && !identity.isAdmin()) {
+            answerForAnotherOwner(resolve, bytes);
             return;
         }
-        Problem forbidden = mayFence
-                ? null
-                : new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
-        Problem problem = forbidden != null || origins.admit(resolve.id()) ? forbidden : Origins.TOO_MANY;
+        Problem problem = origins.admit(resolve.id()) ? null : Origins.TOO_MANY;
         Problem lackOfRoom = problem == null ? chargeFence() : null;
         boolean isWide = lackOfRoom != null && services.fullHeaps().allowsWideFence(identity, resolve.id());
         if (admit(resolve.request(), bytes, problem != null || isWide ? problem : lackOfRoom)) {
@@ -231,6 +226,23 @@ final class Requests {
                 frames.hurry(outcome.time());
             }));
         }
+    }
+
+    /**
+     * The same identity had another number in each cluster that a restore has replaced, and the times of those clusters may overlap this
+     * one's. So a restored cluster cannot tell such an id from another identity's.
+     */
+    private void answerForAnotherOwner(Resolve resolve, int bytes) {
+        Problem problem;
+        if (services.catalog().awaitsRestore()) {
+            problem = new Problem(Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
+        } else if (services.catalog().startTime() == 0) {
+            problem = new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
+        } else {
+            caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0, 0));
+            return;
+        }
+        admit(resolve.request(), bytes, problem);
     }
 
     private void adopt(ToGateway.Adopt adopt, int bytes) {
