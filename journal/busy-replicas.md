@@ -58,7 +58,7 @@ The tests that run in real time also passed with three spinning processes on eac
 The test later failed once in CI, with terms of 10, 2, 4 and 1, and in 5 of 69 runs on a busy machine. We sampled the control threads from outside. In one of two failing runs that we sampled, the leader's stood for 0.5 s and 1.1 s in the kernel's `fallocate`, just as it lost its lead. We have no trace of the run in CI.
 The servers of a `LocalCluster` have a ZGC heap that grows. It grows by `fallocate` on one file, under one lock, so every thread that needs memory waits for whoever is claiming the most. In a virtual machine new memory can take 30 ms for each megabyte.
 
-`hawser server` claims its whole heap at the start, [for such reasons](collector.md), and the test's servers now do the same. With a library that gave `fallocate` that delay, the old form failed as it had in CI, and the new form passed four times of four. It also passed 47 of 47 runs on the busy machine,
+`hawser server` claims its whole heap at the start, [for such reasons](collector.md), and the test's servers now do the same. With a library that gave `fallocate` that delay, the old form failed four times of four (thrice by its terms, and once as its commit ran out of time), and the new form passed four times of four. It also passed 47 of 47 runs on the busy machine,
 though the old form did not fail beside those either. A growing Shenandoah heap was no cure: its control thread stood for up to 0.9 s in page faults. A trial cluster without the setting `memory` can therefore still have a needless election, which loses nothing.
 
 ## Two tests that depended on their seed
