@@ -14,5 +14,5 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Test.** `UnknownChoiceTest.anObjectThatHasGainedFieldsIsWrittenBackWithThemOrRefused`, which failed before the fix.
 
-**Review.** A tester broke the first fix, which gave an instance of its own only to a value with unknown fields. A swap with one that had none left the fields in both places. That is mended, in the same test. A swap of two plain objects [still does nothing](an-edit-loses-an-unknown-constant.md).
+**Review.** A tester broke the first fix, which gave an instance of its own only to a value with unknown fields. A swap with one that had none left the fields in both places. That is mended, in the same test. A swap of two plain objects [is now refused](an-edit-loses-an-unknown-constant.md).
 On a real server the tester then saw the second fix keep the fields in a move, a requeue and both swaps of data objects. A plain object threw at a new key.

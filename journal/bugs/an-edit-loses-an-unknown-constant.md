@@ -8,17 +8,24 @@ Reports: none. Harm: lost data. State: partly fixed.
 
 **Cause.** The stored parts were matched to the written ones by equality alone, which cannot see what is unknown.
 
-**Fix.** An edit is refused with a `MappingException` if it drops or reorders some of a list's elements that differ in unknown parts alone. So is one that drops an unknown constant, and adds what that is read as, or gives that to a field of the object which holds another. An element of a set that was read elsewhere replaces the equal one.
+**Fix.** An edit is refused with a `MappingException` if it drops or reorders some of a list's elements that differ in unknown parts alone. An element of a set that was read elsewhere replaces the equal one.
 
-*What is left.* A constant is one instance, and cannot carry what it was read from. So a swap of two unknown constants is the very same call as an edit that leaves them alone, which must keep them. No fix is possible for that, short of refusing every edit of such a record.
-The same goes for two plain Kotlin objects, and for a move over another unknown constant in a nested map or record. A constant that a constructor replaces by a default is not noticed either when it is moved.
+For the rest `MovedConstants` has one rule. A constant may have been moved to any place, at any depth of what the program built, that is given what the constant is read as and does not hold it afterwards. The edit is then refused if it drops the constant, or if it changes nothing, as a swap would.
+What a constant is read as includes a constructor's default, and an edit that drops one which a constructor has left out of a list is refused too. Blind writes are judged on their snapshot. A plain Kotlin object with unknown fields counts as such a constant. Put alone, it is refused unless the process has read it from those very fields only.
 
-**Cost.** Some edits that were harmless are refused too. The message says what to do.
+*What is left, and why it has no fix.* Let a record have the weight 1, and two constants that are both read as `UNKNOWN`. One program writes `new Box(2, box.from(), box.to())`, and another `new Box(2, box.to(), box.from())`.
+Both hand the library the same two references after the same reads, so it must do the same for both. Keeping the constants is wrong for the second, and swapping them for the first. Refusing is wrong for the first, which is the ordinary edit that objects.md promises.
+Nothing can tell the calls apart: the library does not see a record's accessors being called, and a second instance of a constant, or of a plain object, would fail the program's own `==`.
+The same holds if the two places are under different keys, and for a copy that leaves the constant where it was, which is the same call as writing `UNKNOWN` on purpose.
+
+**Cost.** Some harmless edits are the same call as a move, and are refused too: overwriting an unknown constant while another place of its enum looks the same, and a built `put` that changes nothing in an object with two such places. The message says what to do.
+Of two different unknown constants in one nested map, an old program cannot remove just one. Edits that change something, and drop no unknown constant, work as before. An edit of an object with unknown parts walks it a few times more, which was not timed.
 
 **Test.** In `VersionsTest`: `anEditThatMayDropTheWrongUnknownConstantFromAListIsRefused`, `anEditThatMayMoveAnUnknownConstantWithinItsObjectIsRefused` and `anElementOfANestedSetThatWasReadElsewhereBringsItsOwnUnknownFields`. All failed before the fix.
-`twoUnknownConstantsCanBeSwapped` is expected to fail.
+So did `aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList`, the four tests after it, `aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot`, and `UnknownChoiceTest.aSwapOfPlainObjectsWithUnknownFieldsIsRefusedButAnEditBesideThemIsNot`.
+`twoUnknownConstantsCanBeSwappedInAnEditThatAlsoChangesSomethingElse` is expected to fail.
 
 **Review.** A tester broke the first fix on real servers. Writing a nested set back unchanged dropped one of two elements that were read as one, which was new. A constant was still lost as a null, as a map's key, in a list that was rotated, and over another unknown one. Each is mended, and has a test in `VersionsTest` that failed before.
 The tester then ran twelve edits of constants and seven of sets on the second fix, against a real server. Each was right or refused.
 
-**For users.** An old Java program reads all enum constants that it does not know as one value, so if it swaps two of them inside a record, or moves one over another in a nested map or record, or moves one that its constructor has replaced by a default, the move is lost without an error. So is a swap of two plain Kotlin objects that have unknown fields.
+**For users.** An old Java program reads all enum constants that it does not know as one value, so a swap or copy of one is lost without an error if the same write also changes something else, or if the constant goes into a record that is built for another key, and so is such a swap of plain Kotlin objects inside a record.

@@ -43,8 +43,11 @@ interface Codec {
         return false;
     }
 
-    /** Tells the visitor of each enum constant in the stored value, at any depth, and of each null in the place of one. */
-    default void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {}
+    /**
+     * Tells the visitor of the fields of each record in the stored value, of each enum constant, and of each null in the place of one.
+     * It goes to any depth, but leaves out the elements and entries that are hidden.
+     */
+    default void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {}
 
     /** Returns false for an enum constant that this version lacks. */
     default boolean knows(Slice value) {

@@ -85,13 +85,6 @@ final class EnumCodec implements Codec {
         return type;
     }
 
-    /** Tells whether the stored value is the very one that an unknown constant is read as. */
-    boolean isStandIn(Slice stored) {
-        return Tag.NULL.marks(stored)
-                ? standIn() == null
-                : Values.toString(stored).equals(STAND_IN);
-    }
-
     private MappingException ambiguousStandIn() {
         return new MappingException("This " + type.getSimpleName() + "." + STAND_IN
                 + " may stand for a constant that this version does not know, which would be lost. Move such a "
@@ -110,7 +103,7 @@ final class EnumCodec implements Codec {
     }
 
     @Override
-    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         if (Tag.STRING.marks(stored) || Tag.NULL.marks(stored)) {
             visitor.accept(this, stored);
         }

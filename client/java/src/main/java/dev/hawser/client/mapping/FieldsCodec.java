@@ -41,10 +41,10 @@ interface FieldsCodec extends Codec {
     }
 
     @Override
-    default void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+    default void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         RecordCodec record = Tag.RECORD.marks(stored) ? recordIn(Tag.RECORD.payload(stored)) : null;
         if (record != null) {
-            record.forEachConstantIn(Tag.RECORD.payload(stored), visitor);
+            record.forEachShownIn(Tag.RECORD.payload(stored), visitor);
         }
     }
 

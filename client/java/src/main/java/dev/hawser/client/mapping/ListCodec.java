@@ -45,9 +45,9 @@ record ListCodec(Codec element) implements ContainerCodec {
     }
 
     @Override
-    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         if (Tag.LIST.marks(stored)) {
-            Values.toParts(Tag.LIST, stored).forEach(part -> element.forEachConstant(part, visitor));
+            Values.toParts(Tag.LIST, stored).forEach(part -> element.forEachShown(part, visitor));
         }
     }
 

@@ -55,11 +55,13 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     }
 
     @Override
-    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         if (Tag.MAP.marks(stored)) {
             Values.toPairs(Tag.MAP, stored).forEach((key, value) -> {
-                keys.forEachConstant(Slice.of(key), visitor);
-                values.forEachConstant(Slice.of(value), visitor);
+                if (keys.knows(Slice.of(key))) {
+                    keys.forEachShown(Slice.of(key), visitor);
+                    values.forEachShown(Slice.of(value), visitor);
+                }
             });
         }
     }

@@ -4,73 +4,219 @@ import dev.hawser.MappingException;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.Fields;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Notices an edit that may move an enum constant which this version does not know. All such constants are read as one stand-in, so
- * the constant would not arrive.
+ * Notices an edit that may move an enum constant which this version does not know. The application sees a <i>look-alike</i> in its
+ * place: the enum's stand-in, or the default that a constructor gives for that. Only the look-alike would arrive. A plain Kotlin
+ * object with unknown fields counts as such a constant, and is its own look-alike.
+ *
+ * <p>The constant may have been moved to any place that is given a look-alike, and does not hold that constant afterwards. That is
+ * refused if the edit drops the constant, or if it changes nothing, as a swap would. A record that was read carries its own constants,
+ * so its places do not count.
  */
 final class MovedConstants {
-    /** The name is empty for the stand-in. */
-    private record Constant(Class<?> type, String name) {}
+    private record Constant(Class<?> type, ByteBuffer stored, boolean isUnknown) {
+        static Constant of(EnumCodec codec, Slice value) {
+            return new Constant(codec.type(), ByteBuffer.wrap(Values.copy(value)), !codec.knows(value));
+        }
 
-    private final Map<Constant, Integer> gains = new LinkedHashMap<>();
+        static Constant lookAlikeOf(RecordCodec singleton) {
+            return new Constant(singleton.type(), ByteBuffer.wrap(Fields.NONE), false);
+        }
+    }
 
-    /** What has been stored where the application wrote a stand-in, or may have. */
-    private final Set<Constant> arrivals = new LinkedHashSet<>();
+    private final Tally dropped = new Tally();
+
+    /** What the application has written, outside the records that it has read. */
+    private final Tally given = new Tally();
+
+    /** What is stored in those places. */
+    private final Tally kept = new Tally();
+
+    private final Set<Constant> lookAlikes = new HashSet<>();
+
+    /** The enums whose unknown constants a constructor leaves out of a collection, so that the application never sees them. */
+    private final Set<Class<?>> leftOut = new HashSet<>();
 
     private MovedConstants() {}
 
+    /** Returns false if the fields have no two places for a constant. */
+    static boolean canMoveAny(RecordCodec record, Set<String> fields) {
+        List<Component> places = record.components().stream()
+                .filter(component -> fields.contains(component.name()) && !(component.codec() instanceof ScalarCodec))
+                .toList();
+        return places.size() > 1 || !places.stream().allMatch(RecordCodec::isConstant);
+    }
+
     /**
-     * Refuses an edit that drops an unknown constant, and either adds its enum's stand-in or gives that to a field with another.
+     * Returns why an edit must be refused, or null if it need not be.
      *
-     * @param written the fields that the edit names
+     * @param values the fields that the edit names
      */
-    static void requireNone(RecordCodec record, Slice before, Slice written, Slice after) {
+    static @Nullable String riskOf(
+            RecordCodec record, Map<String, @Nullable Object> values, byte[] before, Supplier<byte[]> edited) {
         var moved = new MovedConstants();
         try {
-            if (record.hidesIn(before)) {
-                record.forEachConstantIn(before, (codec, value) -> moved.count(codec, value, -1));
-                record.forEachConstantIn(after, (codec, value) -> moved.count(codec, value, 1));
-                record.forEachConstantField(written, moved::noteKept);
+            byte[] after = edited.get();
+            record.forEachShownIn(Slice.of(before), moved.dropped::add);
+            record.forEachShownIn(Slice.of(before), moved::noteDefaults);
+            record.forEachShownIn(Slice.of(after), moved.dropped::remove);
+            for (Component component : record.components()) {
+                if (values.containsKey(component.name())) {
+                    moved.noteGiven(component.codec(), values.get(component.name()));
+                    Slice field = Fields.find(after, component.name());
+                    if (field != null) {
+                        component.codec().forEachShown(field, moved.kept::add);
+                    }
+                }
             }
+            return moved.judge(Arrays.equals(before, after));
         } catch (MalformedException damaged) {
             // Writing over a value that cannot be read is the only way to repair it.
+            return null;
+        }
+    }
+
+    /** Finds out what a record's constructor makes of the unknown constants in its fields. */
+    private void noteDefaults(Codec codec, Slice fields) {
+        if (!(codec instanceof RecordCodec record)) {
             return;
         }
-        moved.judge();
-    }
-
-    private void count(EnumCodec codec, Slice value, int gain) {
-        if (!codec.knows(value) || codec.isStandIn(value)) {
-            gains.merge(
-                    new Constant(codec.type(), codec.knows(value) ? "" : Values.toString(value)), gain, Integer::sum);
+        FieldCursor cursor = new FieldCursor(fields);
+        for (Component component : record.components()) {
+            Slice stored = cursor.advanceTo(component.storedName());
+            try {
+                if (stored != null && component.codec().hides(stored)) {
+                    noteDefaults(component.codec(), stored, component.property().in(record.decodeFields(fields)));
+                }
+            } catch (MappingException unreadable) {
+                // The application has seen nothing of this record, and so moves nothing out of it.
+                return;
+            }
         }
     }
 
-    private void noteKept(EnumCodec codec, Slice value) {
-        if (!codec.knows(value)) {
-            arrivals.add(new Constant(codec.type(), Values.toString(value)));
+    private void noteDefaults(Codec codec, Slice stored, @Nullable Object shown) {
+        if (Objects.equals(shown, codec.decodeNullable(stored))) {
+            return;
+        }
+        var gains = new Tally();
+        codec.forEachShown(Slice.of(codec.encodeNullable(shown)), gains::add);
+        codec.forEachShown(stored, gains::remove);
+        Map<Class<?>, Integer> byType = new HashMap<>();
+        gains.counts.forEach((constant, gain) -> {
+            byType.merge(constant.type, gain, Integer::sum);
+            if (gain > 0 && !constant.isUnknown) {
+                lookAlikes.add(constant);
+            }
+        });
+        byType.values().removeIf(gain -> gain >= 0);
+        leftOut.addAll(byType.keySet());
+    }
+
+    private void noteGiven(Codec codec, @Nullable Object value) {
+        if (codec instanceof OptionalCodec optional) {
+            noteGiven(optional.content(), value == null ? null : ((Optional<?>) value).orElse(null));
+        } else if (codec instanceof EnumCodec constants) {
+            noteGiven(Constant.of(constants, Slice.of(constants.encodeNullable(value))), constants.mayKeep(value));
+        } else if (codec instanceof ListCodec list && value instanceof Collection<?> items) {
+            items.forEach(item -> noteGiven(list.element(), item));
+        } else if (codec instanceof SetCodec set && value instanceof Collection<?> items) {
+            items.forEach(item -> noteGiven(set.element(), item));
+        } else if (codec instanceof MapCodec map && value instanceof Map<?, ?> entries) {
+            entries.keySet().forEach(key -> noteGiven(map.keys(), key));
+            entries.values().forEach(item -> noteGiven(map.values(), item));
+        } else if (codec instanceof FieldsCodec fields && value != null) {
+            noteGivenRecord(fields.recordFor(value), value);
         }
     }
 
-    private void judge() {
-        gains.forEach((constant, gain) -> {
-            if (gain > 0 && constant.name.isEmpty()) {
-                arrivals.add(constant);
+    private void noteGivenRecord(RecordCodec record, Object value) {
+        byte[] carried = ReadRecords.hiddenFrom(value);
+        if (carried != null) {
+            record.forEachShownIn(Slice.of(carried), kept::remove);
+        } else if (record.isSingleton()) {
+            noteGiven(Constant.lookAlikeOf(record), true);
+        } else if (!ReadRecords.wasRead(value)) {
+            record.components().forEach(component -> noteGiven(component.codec(), component.property().in(value)));
+        }
+    }
+
+    private void noteGiven(Constant constant, boolean isStandIn) {
+        given.counts.merge(constant, 1, Integer::sum);
+        if (isStandIn) {
+            lookAlikes.add(constant);
+        }
+    }
+
+    private @Nullable String judge(boolean changesNothing) {
+        for (Constant constant : dropped.unknown()) {
+            String type = constant.type.getSimpleName();
+            boolean mayGoElsewhere = lookAlikesGiven(constant.type) > Math.max(0, kept.of(constant));
+            if (dropped.of(constant) > 0 && leftOut.contains(constant.type)) {
+                return "This edit drops a " + type + " that this version does not know, and that a constructor has left "
+                        + "out of a collection. Let the constructor keep it, or use overwrite.";
+            } else if (dropped.of(constant) > 0 && mayGoElsewhere) {
+                return "This edit drops a " + type + " that this version does not know, and writes what that is read as "
+                        + "in another place. If it moves the value, that would be lost. If not, drop it with an update "
+                        + "of that field alone, or, if both places are in one field, with a newer version.";
+            } else if (changesNothing && kept.of(constant) > 0 && mayGoElsewhere) {
+                return "This edit changes nothing that this version can see, but it writes values of " + type
+                        + " that only a newer version can tell apart. If it swaps or copies them, that would be lost. "
+                        + "If not, leave the write out, or put the very record that was read.";
             }
-        });
-        gains.forEach((dropped, gain) -> {
-            if (gain < 0
-                    && !dropped.name.isEmpty()
-                    && arrivals.stream().anyMatch(other -> other.type.equals(dropped.type) && !other.equals(dropped))) {
-                throw new MappingException("This edit drops a constant of " + dropped.type.getSimpleName()
-                        + " that this version does not know, and writes what that is read as in another place. If it moves the "
-                        + "constant, that would be lost. If not, drop it with an update of that field alone.");
+        }
+        return null;
+    }
+
+    private int lookAlikesGiven(Class<?> type) {
+        return lookAlikes.stream()
+                .filter(constant -> constant.type.equals(type))
+                .mapToInt(given::of)
+                .sum();
+    }
+
+    /** Counts the constants among what {@link Codec#forEachShown} visits. */
+    private static final class Tally {
+        final Map<Constant, Integer> counts = new LinkedHashMap<>();
+
+        void add(Codec codec, Slice value) {
+            count(codec, value, 1);
+        }
+
+        void remove(Codec codec, Slice value) {
+            count(codec, value, -1);
+        }
+
+        int of(Constant constant) {
+            return counts.getOrDefault(constant, 0);
+        }
+
+        List<Constant> unknown() {
+            return counts.keySet().stream().filter(Constant::isUnknown).toList();
+        }
+
+        private void count(Codec codec, Slice value, int gain) {
+            if (codec instanceof EnumCodec constants) {
+                counts.merge(Constant.of(constants, value), gain, Integer::sum);
+            } else if (codec instanceof RecordCodec record && record.isSingleton()) {
+                var object = new Constant(record.type(), ByteBuffer.wrap(Values.copy(value)), record.hidesIn(value));
+                counts.merge(object, gain, Integer::sum);
             }
-        });
+        }
     }
 }

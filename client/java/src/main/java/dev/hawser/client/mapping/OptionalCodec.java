@@ -28,8 +28,8 @@ record OptionalCodec(Codec content) implements Codec {
     }
 
     @Override
-    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
-        content.forEachConstant(stored, visitor);
+    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
+        content.forEachShown(stored, visitor);
     }
 
     @Override

@@ -46,9 +46,9 @@ record SetCodec(Codec element) implements ContainerCodec {
     }
 
     @Override
-    public void forEachConstant(Slice stored, BiConsumer<EnumCodec, Slice> visitor) {
+    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         if (Tag.SET.marks(stored)) {
-            Values.toParts(Tag.SET, stored).forEach(part -> element.forEachConstant(part, visitor));
+            Values.toParts(Tag.SET, stored).stream().filter(element::knows).forEach(part -> element.forEachShown(part, visitor));
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -335,15 +336,128 @@ class VersionsTest {
         }
     }
 
+    record Stay(String port, Place place) {}
+
+    record OldStay(String port, OldPlace place) {}
+
+    record Plan(Stay first, List<Stay> rest) {}
+
+    record OldPlan(OldStay first, List<OldStay> rest) {}
+
+    private static final Plan PLAN = new Plan(
+            new Stay("Oslo", Place.YARD), List.of(new Stay("Riga", Place.CUSTOMS), new Stay("Kiel", Place.RAIL)));
+
+    @Test
+    void aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList() {
+        var inMap = new Trip(Place.YARD, List.of(), Map.of("a", Place.CUSTOMS, "b", Place.RAIL));
+        var inList = new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of());
+
+        assertRefused(() -> edited(inMap, trip -> new OldTrip(trip.next(), List.of(), Map.of("a", OldPlace.UNKNOWN))));
+        assertRefused(() -> edited(inList, trip -> new OldTrip(OldPlace.YARD, List.of(trip.next()), Map.of())));
+    }
+
+    @Test
+    void soIsOneInANestedRecord() {
+        var stored = new Plan(new Stay("Oslo", Place.CUSTOMS), List.of(new Stay("Kiel", Place.RAIL)));
+
+        assertRefused(() -> edited(
+                stored, OldPlan.class, plan -> new OldPlan(new OldStay("Oslo", plan.rest().get(0).place()), List.of())));
+    }
+
+    record History(NewStatus status, @Nullable NewStatus previous) {}
+
+    @Test
+    void soIsOneIntoAFieldThatLookedTheSameBefore() {
+        record OldHistory(@Nullable OldStatus status, @Nullable OldStatus previous) {}
+
+        assertRefused(() -> edited(
+                new History(NewStatus.QUARANTINED, null),
+                OldHistory.class,
+                read -> new OldHistory(OldStatus.LOADED, read.status())));
+    }
+
+    @Test
+    void soIsOneOfAConstantThatAConstructorHasReplacedByADefault() {
+        record OldHistory(OldStatus status, OldStatus previous) {
+            OldHistory {
+                status = Objects.requireNonNullElse(status, OldStatus.EMPTY);
+            }
+        }
+        var stored = new History(NewStatus.QUARANTINED, NewStatus.LOADED);
+        ObjectMapper<OldHistory> older = ObjectMapper.of(OldHistory.class);
+        byte[] object = ObjectMapper.of(History.class).encode(stored);
+        ShareWriter blind = shareWith(object);
+
+        assertRefused(() -> edited(stored, OldHistory.class, read -> new OldHistory(OldStatus.LOADED, read.status())));
+        assertRefused(() -> older.put(shareWith(object), KEY, new OldHistory(OldStatus.LOADED, OldStatus.EMPTY)));
+        assertRefused(() ->
+                older.update(blind, KEY, Update.set("status", OldStatus.LOADED).andSet("previous", OldStatus.EMPTY)));
+        assertThat(blind.hasRead(KEY)).as("a refusal rests on a read").isTrue();
+
+        assertThat(edited(stored, OldHistory.class, read -> new OldHistory(OldStatus.LOADED, read.previous())))
+                .isEqualTo(new History(NewStatus.LOADED, NewStatus.LOADED));
+        older.update(blind, KEY, Update.set("status", OldStatus.EMPTY));
+        assertThat(ObjectMapper.of(History.class).get(blind, KEY))
+                .isEqualTo(new History(NewStatus.EMPTY, NewStatus.LOADED));
+    }
+
+    @Test
+    void anEditOfAListWhoseConstructorReplacesOrRemovesUnknownConstantsIsRefused() {
+        record Log(int weight, List<NewStatus> steps) {}
+        record Replacing(int weight, List<OldStatus> steps) {
+            Replacing {
+                steps = steps.stream()
+                        .map(step -> Objects.requireNonNullElse(step, OldStatus.EMPTY))
+                        .toList();
+            }
+        }
+        record Removing(int weight, List<OldStatus> steps) {
+            Removing {
+                steps = steps.stream().filter(Objects::nonNull).toList();
+            }
+        }
+        var stored = new Log(1, List.of(NewStatus.QUARANTINED));
+        var heavier = new Log(2, stored.steps());
+
+        assertRefused(() ->
+                edited(stored, Replacing.class, log -> new Replacing(1, List.of(log.steps().get(0), OldStatus.LOADED))));
+        assertRefused(() -> edited(stored, Removing.class, log -> new Removing(1, List.of(OldStatus.LOADED))));
+        assertThat(edited(stored, Replacing.class, log -> new Replacing(2, log.steps()))).isEqualTo(heavier);
+        assertThat(edited(stored, Removing.class, log -> new Removing(2, log.steps()))).isEqualTo(heavier);
+    }
+
+    @Test
+    void recordsThatWereReadAreDroppedAndMovedFreelyWithTheirUnknownConstants() {
+        assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.first(), plan.rest().subList(1, 2))))
+                .isEqualTo(new Plan(PLAN.first(), PLAN.rest().subList(1, 2)));
+        assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.rest().get(1), List.of())))
+                .isEqualTo(new Plan(PLAN.rest().get(1), List.of()));
+        assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.first(), plan.rest())))
+                .isEqualTo(PLAN);
+    }
+
+    @Test
+    void aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot() {
+        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
+
+        assertRefused(() -> edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of())));
+
+        assertThat(edited(stored, trip -> new OldTrip(trip.next(), trip.later(), Map.of("a", OldPlace.YARD))))
+                .isEqualTo(new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of("a", Place.YARD)));
+        assertThat(edited(stored, trip -> trip)).isEqualTo(stored);
+    }
+
     @Test
     @ExpectedToFail(
             withExceptions = AssertionError.class,
-            value = "The swap is the same call as one that changes nothing")
-    void twoUnknownConstantsCanBeSwapped() {
+            value = "The call is the same as that of the edit above, which must keep both where they are")
+    void twoUnknownConstantsCanBeSwappedInAnEditThatAlsoChangesSomethingElse() {
         var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
 
-        assertThat(edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of())))
-                .isEqualTo(new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of()));
+        assertThat(edited(
+                        stored,
+                        trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of("a", OldPlace.YARD))))
+                .isEqualTo(new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of("a", Place.YARD)));
     }
 
     @Test
@@ -381,10 +495,20 @@ class VersionsTest {
     }
 
     private static Trip edited(Trip stored, UnaryOperator<OldTrip> edit) {
-        ObjectMapper<OldTrip> older = ObjectMapper.of(OldTrip.class);
-        ShareWriter trips = shareWith(ObjectMapper.of(Trip.class).encode(stored));
-        older.put(trips, KEY, edit.apply(Objects.requireNonNull(older.get(trips, KEY))));
-        return ObjectMapper.of(Trip.class).decode(Objects.requireNonNull(trips.peek(KEY)));
+        return edited(stored, OldTrip.class, edit);
+    }
+
+    private static <N, O> N edited(N stored, Class<O> oldType, UnaryOperator<O> edit) {
+        @SuppressWarnings("unchecked")
+        ObjectMapper<N> newer = ObjectMapper.of((Class<N>) stored.getClass());
+        ObjectMapper<O> older = ObjectMapper.of(oldType);
+        ShareWriter objects = shareWith(newer.encode(stored));
+        older.put(objects, KEY, edit.apply(Objects.requireNonNull(older.get(objects, KEY))));
+        return newer.decode(Objects.requireNonNull(objects.peek(KEY)));
+    }
+
+    private static void assertRefused(ThrowingCallable edit) {
+        assertThatThrownBy(edit).isInstanceOf(MappingException.class).hasMessageStartingWith("This edit");
     }
 
     @Test
