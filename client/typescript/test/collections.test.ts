@@ -224,6 +224,16 @@ test('a counter does not wrap around', async () => {
   await expect(hawser.transact((tx) => serials.add(tx, 1))).rejects.toThrow('outOfBounds');
 });
 
+test('adds that each fit commit though their sum is beyond 64 bits', async () => {
+  const { hawser, share } = await start('sums');
+  const balance = share.counter('balance');
+  await hawser.transact((tx) => balance.set(tx, -10));
+
+  await hawser.transact((tx) => [2n ** 63n - 1n, 10].forEach((amount) => balance.add(tx, amount)));
+
+  expect(balance.getBigInt(hawser.snapshot())).toBe(2n ** 63n - 1n);
+});
+
 test('waiting takers each get one value of a queue, and a transaction can poll its own append', async () => {
   const { hawser, share } = await start('queues');
   const queue = share.queue<number>('inbox');

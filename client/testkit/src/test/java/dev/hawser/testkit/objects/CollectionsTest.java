@@ -59,6 +59,19 @@ class CollectionsTest extends TwoProcesses {
     }
 
     @Test
+    void addsThatEachFitCommitThoughTheirSumIsBeyondALong() {
+        SharedCounter balance = yard.counter("balance");
+        us.run(tx -> balance.set(tx, -10));
+
+        us.run(tx -> {
+            balance.add(tx, Long.MAX_VALUE);
+            balance.add(tx, 10);
+        });
+
+        assertThat(balance.get(us.snapshot())).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void boundAdmitsExactlyAsManyAsFitAlsoAcrossShares() throws Exception {
         SharedCounter plugs = yard.counter("plugs").bounded(0, 10);
         SharedCounter plugged = berth.counter("plugged");

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,12 +24,12 @@ public final class Stakes {
 
     private record Place(int share, Key key) {}
 
-    /** The sum of the adds to a counter, and what all the bounds on it allow, if there are any. */
-    public record Stake(long delta, Guard.@Nullable Between bounds) {
-        static final Stake NONE = new Stake(0, null);
+    /** The sum of the adds to a counter, and what all the bounds on it allow, if there are any. Adds that each fit the counter may have a sum that is beyond a long. */
+    public record Stake(BigInteger delta, Guard.@Nullable Between bounds) {
+        static final Stake NONE = new Stake(BigInteger.ZERO, null);
 
         Stake with(Write write) {
-            return write instanceof Change.Add add ? new Stake(delta + add.delta(), bounds) : this;
+            return write instanceof Change.Add add ? new Stake(delta.add(BigInteger.valueOf(add.delta())), bounds) : this;
         }
 
         Stake with(Guard guard) {

@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.store.claims.Stakes;
 import dev.hawser.server.store.claims.Stakes.Stake;
 import dev.hawser.server.store.log.Obstacle;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,8 +34,6 @@ final class Escrow {
     private long ownLowest;
 
     private long ownHighest;
-    private long ownDelta;
-    private boolean overwritten;
 
     Escrow(GroupState state, int share, Key key) {
         this.share = share;
@@ -49,9 +48,8 @@ final class Escrow {
         lowest = Counter.valueOf(state.share(share).objectAt(key));
         highest = lowest;
         for (Stake stake : prepared) {
-            long delta = stake.delta();
-            lowest = plus(lowest, Math.min(delta, 0));
-            highest = plus(highest, Math.max(delta, 0));
+            lowest = plus(lowest, fall(stake.delta()));
+            highest = plus(highest, rise(stake.delta()));
         }
         ownLowest = lowest;
         ownHighest = highest;
@@ -72,19 +70,16 @@ final class Escrow {
         if (write instanceof Change.Add add) {
             boolean lowWraps = wraps(ownLowest, add.delta());
             boolean highWraps = wraps(ownHighest, add.delta());
-            // Its adds together are one stake, so their sum must fit too.
-            if ((lowWraps && highWraps) || (!overwritten && wraps(ownDelta, add.delta()))) {
+            if (lowWraps && highWraps) {
                 return Obstacle.lasting(Denial.Reason.OUT_OF_BOUNDS, share, key);
             } else if (lowWraps || highWraps) {
                 return Obstacle.passing(share, key);
             }
             ownLowest += add.delta();
             ownHighest += add.delta();
-            ownDelta += add.delta();
         } else if (write instanceof Change.Put || write instanceof Change.Delete) {
             ownLowest = Counter.valueOf(((Change) write).applyTo(null));
             ownHighest = ownLowest;
-            overwritten = true;
         }
         return null;
     }
@@ -94,7 +89,7 @@ final class Escrow {
         if (prepared.isEmpty()) {
             return true;
         }
-        long delta = newcomer.in(share, key).delta();
+        BigInteger delta = newcomer.in(share, key).delta();
         for (Stake stake : prepared) {
             Guard.Between bounds = stake.bounds();
             if (bounds != null && !holdsBeside(bounds, stake.delta(), delta)) {
@@ -105,21 +100,30 @@ final class Escrow {
     }
 
     /** Bounds concern the value before their own attempt's add, so that add is taken out again. */
-    private boolean holdsBeside(Guard.Between bounds, long heldDelta, long newDelta) {
-        long low = plus(lowest, Math.min(newDelta, 0));
-        long high = plus(highest, Math.max(newDelta, 0));
+    private boolean holdsBeside(Guard.Between bounds, BigInteger heldDelta, BigInteger newDelta) {
+        long low = plus(lowest, fall(newDelta));
+        long high = plus(highest, rise(newDelta));
         if (low == Long.MIN_VALUE || high == Long.MAX_VALUE) {
             return false;
         }
-        return bounds.min() <= low - Math.min(heldDelta, 0) && high - Math.max(heldDelta, 0) <= bounds.max();
+        return bounds.min() <= plus(low, fall(heldDelta).negate()) && plus(high, rise(heldDelta).negate()) <= bounds.max();
+    }
+
+    private static BigInteger fall(BigInteger delta) {
+        return delta.min(BigInteger.ZERO);
+    }
+
+    private static BigInteger rise(BigInteger delta) {
+        return delta.max(BigInteger.ZERO);
     }
 
     /** Adds, stopping at the ends of the range. */
-    private static long plus(long value, long delta) {
-        if (!wraps(value, delta)) {
-            return value + delta;
+    private static long plus(long value, BigInteger delta) {
+        BigInteger sum = delta.add(BigInteger.valueOf(value));
+        if (sum.bitLength() < Long.SIZE) {
+            return sum.longValue();
         }
-        return delta < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+        return sum.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
     private static boolean wraps(long value, long delta) {

@@ -51,6 +51,28 @@ class CounterRangeTest {
         assertThat(group.commit(waiting)).isEqualTo(OUT_OF_BOUNDS);
     }
 
+    @Test
+    void addsThatEachFitCommitThoughTheirSumIsBeyondALong() {
+        group.commit(group.attempt(set(-10)));
+
+        assertThat(group.commit(group.attempt(add(Long.MAX_VALUE), add(10)))).isInstanceOf(Vote.Committed.class);
+        assertThat(group.commit(group.attempt(add(1)))).isEqualTo(OUT_OF_BOUNDS);
+        assertThat(group.commit(group.attempt(add(Long.MIN_VALUE), add(-1)))).isInstanceOf(Vote.Committed.class);
+    }
+
+    @Test
+    void suchASumCountsInFullWhileItIsPrepared() {
+        group.commit(group.attempt(set(-10)));
+        Attempt prepared = group.attempt(add(Long.MAX_VALUE), add(10));
+        assertThat(group.prepare(prepared)).isInstanceOf(Vote.Yes.class);
+        Attempt waiting = group.attempt(add(1));
+
+        assertThat(group.commit(waiting)).as("no vote yet").isNull();
+
+        group.apply(new Command.Commit(AttemptId.of(prepared), 1_000));
+        assertThat(group.commit(waiting)).isEqualTo(OUT_OF_BOUNDS);
+    }
+
     private static Change set(long value) {
         return new Change.Put(N, Counter.holding(value));
     }
