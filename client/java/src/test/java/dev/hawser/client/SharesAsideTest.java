@@ -2,9 +2,13 @@ package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.ShareUnavailableException;
+import dev.hawser.Snapshot;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +56,46 @@ class SharesAsideTest extends ClientStory {
         assertThat(reopen).isEqualTo(new ToGateway.Reopen(reopen.request(), List.of(BERTH), List.of(100L)));
         gateway.send(new ToProcess.Opened(reopen.request(), List.of(BERTH)), end(300));
         assertThat(read(client.snapshot(), "berth", "slot")).isEqualTo("empty");
+    }
+
+    @Test
+    void aLiveQueryLearnsThatAnUnavailableShareWasClosed() {
+        List<String> shown = watchTheBerthWhileItIsAside();
+
+        berth.close();
+        loop.settle();
+        gateway.send(end(201));
+
+        assertThat(shown).containsExactly("empty", "unavailable", "not open");
+    }
+
+    @Test
+    void andThatOneWasDeleted() {
+        List<String> shown = watchTheBerthWhileItIsAside();
+
+        gateway.send(new ToProcess.Deleted(List.of(BERTH)));
+
+        assertThat(shown).containsExactly("empty", "unavailable", "not open");
+    }
+
+    private List<String> watchTheBerthWhileItIsAside() {
+        List<String> shown = new ArrayList<>();
+        client.liveQuery(loop, SharesAsideTest::slotOfTheBerth, shown::add);
+        gateway.unavailable = List.of(BERTH);
+        loop.passMillis(2_000);
+        gateway.send(end(200));
+        assertThat(shown).containsExactly("empty", "unavailable");
+        return shown;
+    }
+
+    private static String slotOfTheBerth(Snapshot snapshot) {
+        try {
+            return read(snapshot, "berth", "slot");
+        } catch (ShareUnavailableException unavailable) {
+            return "unavailable";
+        } catch (ShareNotOpenException closed) {
+            return "not open";
+        }
     }
 
     @Test

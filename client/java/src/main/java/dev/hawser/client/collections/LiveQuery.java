@@ -75,10 +75,24 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         }
     }
 
+    /** A read tells all three apart, the last two by what it throws. */
+    private enum Standing {
+        HELD,
+        UNAVAILABLE,
+        NOT_OPEN;
+
+        static Standing of(String share, RawSnapshot snapshot) {
+            if (snapshot.holds(share)) {
+                return HELD;
+            }
+            return snapshot.unavailableShares().contains(share) ? UNAVAILABLE : NOT_OPEN;
+        }
+    }
+
     /** A snapshot that notes what is read from it during the block. If it is kept for longer, it is an ordinary one. */
     private static final class Recording implements RawSnapshot {
         private final RawSnapshot snapshot;
-        private final Map<String, Boolean> heldByShare = new HashMap<>();
+        private final Map<String, Standing> standings = new HashMap<>();
         private final Map<String, ShareWriter> readsByShare = new HashMap<>();
         private final Thread owner = Thread.currentThread();
         private volatile boolean listedShares;
@@ -105,7 +119,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
 
         @Override
         public boolean holds(String share) {
-            return isNoting() ? heldByShare.computeIfAbsent(share, snapshot::holds) : snapshot.holds(share);
+            return isNoting() ? note(share) == Standing.HELD : snapshot.holds(share);
         }
 
         @Override
@@ -127,7 +141,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         @Override
         public Share share(String name) {
             if (isNoting()) {
-                heldByShare.computeIfAbsent(name, snapshot::holds);
+                note(name);
             }
             return snapshot.share(name);
         }
@@ -140,6 +154,10 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         @Override
         public Duration age() {
             return snapshot.age();
+        }
+
+        private Standing note(String share) {
+            return standings.computeIfAbsent(share, name -> Standing.of(name, snapshot));
         }
 
         private boolean isNoting() {
@@ -157,7 +175,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         boolean differsFrom(RawSnapshot later) {
             return readElsewhere
                     || (listedShares && !listsTheSameShares(later))
-                    || heldByShare.entrySet().stream().anyMatch(held -> later.holds(held.getKey()) != held.getValue())
+                    || standings.entrySet().stream().anyMatch(noted -> Standing.of(noted.getKey(), later) != noted.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->
                                     differs(reads, copyOf(later, reads.base().name())));
@@ -168,7 +186,7 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
             var moved = new Recording(later);
             moved.stopped = true;
             moved.listedShares = listedShares;
-            moved.heldByShare.putAll(heldByShare);
+            moved.standings.putAll(standings);
             readsByShare.forEach((share, reads) -> moved.readsByShare.put(share, reads.readsOn(copyOf(later, share))));
             return moved;
         }
