@@ -37,10 +37,15 @@ interface Codec {
 
     /**
      * Returns whether decoding the stored value hides a part of it from the application, at any depth. Those parts are
-     * the fields and enum constants that only another version of the type has.
+     * the fields and enum constants that only another version of the type has, and the scale of a number that it has widened.
      */
     default boolean hides(Slice stored) {
         return false;
+    }
+
+    /** Returns false if it {@link #hides} nothing of any value, so that a collection need not be searched. */
+    default boolean canHide() {
+        return true;
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -38,6 +39,20 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
         byte[] encoded = codec.encodeNullable(value);
         return !Tag.NULL.marks(Slice.of(encoded))
                 && (property.hasDefault() || Arrays.equals(encoded, codec.encodeNullable(codec.whenMissing())));
+    }
+
+    /** Returns whether the value, as an edit of the stored field, is encoded otherwise than alone. */
+    boolean keepsPartOf(@Nullable Slice stored, @Nullable Object value) {
+        return stored != null && hidesIn(stored) && !Arrays.equals(codec.encodeOver(value, stored), codec.encodeNullable(value));
+    }
+
+    private boolean hidesIn(Slice stored) {
+        try {
+            return codec.hides(stored);
+        } catch (MalformedException damaged) {
+            // Writing over a value that cannot be read is the only way to repair it.
+            return false;
+        }
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

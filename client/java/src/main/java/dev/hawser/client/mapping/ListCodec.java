@@ -39,7 +39,7 @@ record ListCodec(Codec element) implements ContainerCodec {
 
     @Override
     public boolean hides(Slice stored) {
-        return !(element instanceof ScalarCodec)
+        return element.canHide()
                 && Tag.LIST.marks(stored)
                 && Values.toParts(Tag.LIST, stored).stream().anyMatch(element::hides);
     }

@@ -42,7 +42,7 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
 
     @Override
     public boolean hides(Slice stored) {
-        if (!Tag.MAP.marks(stored) || (keys instanceof ScalarCodec && values instanceof ScalarCodec)) {
+        if (!Tag.MAP.marks(stored) || !(keys.canHide() || values.canHide())) {
             return false;
         }
         List<Slice> parts = Values.toParts(Tag.MAP, stored);

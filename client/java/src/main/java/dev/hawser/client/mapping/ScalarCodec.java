@@ -22,18 +22,25 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The mapping of a type that has no parts. */
+/**
+ * The mapping of a type that has no parts.
+ *
+ * @param dropsScale whether it is a number that reads the decimals of a wider version, but cannot hold their scale
+ */
 record ScalarCodec(
         Function<Object, byte[]> encoder,
         Function<Slice, ?> decoder,
-        @Override @Nullable Object whenNull) implements Codec {
+        @Override @Nullable Object whenNull, boolean dropsScale) implements Codec {
     private static final Map<Class<?>, ScalarCodec> BY_TYPE = table();
 
     /** Returns the codec for the type, or null if it is no scalar. */
@@ -53,6 +60,38 @@ record ScalarCodec(
         } catch (DateTimeException | ArithmeticException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }
+    }
+
+    @Override
+    public boolean canHide() {
+        return dropsScale;
+    }
+
+    @Override
+    public boolean hides(Slice stored) {
+        return dropsScale && Tag.DECIMAL.marks(stored) && Values.toDecimal(stored).scale() != 0;
+    }
+
+    /** An update may give a narrower type than the field's, so the two numbers are compared by their bytes. */
+    @Override
+    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
+        byte[] fresh = encodeNullable(value);
+        return Arrays.equals(fresh, encode(decode(stored))) ? Values.copy(stored) : fresh;
+    }
+
+    /** Returns a stored value with a null for each decimal in it, so that it hides only what is more than a scale. */
+    static Slice withoutDecimals(Slice value) {
+        for (Tag tag : List.of(Tag.LIST, Tag.SET, Tag.MAP, Tag.RECORD)) {
+            if (tag.marks(value)) {
+                List<byte[]> parts = new ArrayList<>();
+                for (Slice part : Values.toParts(tag, value)) {
+                    boolean isName = tag == Tag.RECORD && parts.size() % 2 == 0;
+                    parts.add(Values.copy(isName ? part : withoutDecimals(part)));
+                }
+                return Slice.of(Values.ofParts(tag, parts));
+            }
+        }
+        return Tag.DECIMAL.marks(value) ? Slice.of(Values.NULL) : value;
     }
 
     private static Map<Class<?>, ScalarCodec> table() {
@@ -120,7 +159,8 @@ record ScalarCodec(
 
     private record Table(Map<Class<?>, ScalarCodec> codecs) {
         <T> Table add(Class<T> type, Function<T, byte[]> encoder, Function<Slice, T> decoder) {
-            codecs.put(type, new ScalarCodec(value -> encoder.apply(type.cast(value)), decoder, null));
+            boolean dropsScale = Number.class.isAssignableFrom(type) && type != BigDecimal.class;
+            codecs.put(type, new ScalarCodec(value -> encoder.apply(type.cast(value)), decoder, null, dropsScale));
             return this;
         }
 
@@ -149,13 +189,13 @@ record ScalarCodec(
                 }
                 return narrow.apply(number);
             };
-            codecs.put(type, new ScalarCodec(encoder, decoder, null));
+            codecs.put(type, new ScalarCodec(encoder, decoder, null, true));
             return this;
         }
 
         <T> void primitive(Class<T> type, Class<T> box, T zero) {
             ScalarCodec boxed = Objects.requireNonNull(codecs.get(box));
-            codecs.put(type, new ScalarCodec(boxed.encoder(), boxed.decoder(), zero));
+            codecs.put(type, new ScalarCodec(boxed.encoder(), boxed.decoder(), zero, boxed.dropsScale()));
         }
     }
 }

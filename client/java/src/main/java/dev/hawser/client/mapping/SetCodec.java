@@ -40,7 +40,7 @@ record SetCodec(Codec element) implements ContainerCodec {
 
     @Override
     public boolean hides(Slice stored) {
-        return !(element instanceof ScalarCodec)
+        return element.canHide()
                 && Tag.SET.marks(stored)
                 && Values.toParts(Tag.SET, stored).stream().anyMatch(element::hides);
     }

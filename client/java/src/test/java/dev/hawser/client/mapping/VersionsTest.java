@@ -671,6 +671,56 @@ class VersionsTest {
         assertThatThrownBy(() -> ObjectMapper.of(Integer.class).decode(half)).isInstanceOf(MappingException.class);
     }
 
+    record Charge(String port, BigDecimal fee) {}
+
+    record OldCharge(String port, int fee) {}
+
+    record Bill(int weight, BigDecimal fee, List<BigDecimal> extras, Charge last) {}
+
+    record OldBill(int weight, int fee, List<Integer> extras, OldCharge last) {}
+
+    private static final BigDecimal FIVE = new BigDecimal("5.00");
+    private static final Bill BILL = new Bill(1, FIVE, List.of(FIVE), new Charge("Oslo", FIVE));
+
+    @Test
+    void aWidenedNumberKeepsItsScaleUntilItIsChanged() {
+        assertThat(edited(BILL, OldBill.class, bill -> new OldBill(2, 5, List.of(6, 5), new OldCharge("Hull", 5))))
+                .isEqualTo(new Bill(2, FIVE, List.of(new BigDecimal(6), FIVE), new Charge("Hull", FIVE)));
+        assertThat(edited(BILL, OldBill.class, bill -> new OldBill(1, 6, bill.extras(), bill.last())))
+                .isEqualTo(new Bill(1, new BigDecimal(6), BILL.extras(), BILL.last()));
+    }
+
+    @Test
+    void alsoInAMoveABlindPutAndAnUpdateOfItsList() {
+        ObjectMapper<Charge> newer = ObjectMapper.of(Charge.class);
+        ObjectMapper<OldCharge> older = ObjectMapper.of(OldCharge.class);
+        ShareWriter charges = shareWith(newer.encode(BILL.last()));
+        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
+
+        older.put(charges, KEY, new OldCharge("Hull", 5));
+        ObjectMapper.of(OldBill.class).update(bills, KEY, Update.set("extras", List.of(5, 6)));
+
+        assertThat(newer.decode(older.encode(older.decode(newer.encode(BILL.last()))))).isEqualTo(BILL.last());
+        assertThat(charges.hasRead(KEY)).isTrue();
+        assertThat(newer.get(charges, KEY)).isEqualTo(new Charge("Hull", FIVE));
+        assertThat(ObjectMapper.of(Bill.class).get(bills, KEY))
+                .isEqualTo(new Bill(1, FIVE, List.of(FIVE, new BigDecimal(6)), BILL.last()));
+    }
+
+    @Test
+    void aGuardHoldsForAWidenedNumberWhateverItsScale() {
+        byte[] object = ObjectMapper.of(Bill.class).encode(BILL);
+        ShareWriter bills = shareWith(object);
+        Update update = Update.set("weight", 2)
+                .onlyIf("fee", 5)
+                .onlyIf("extras", List.of(5))
+                .onlyIf("last", new OldCharge("Oslo", 5));
+
+        ObjectMapper.of(OldBill.class).update(bills, KEY, update);
+
+        assertThat(bills.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
+    }
+
     @Test
     void equalReadsShareTheirUnknownFieldsAndLetThemGoWithTheLastRecord() throws InterruptedException {
         record Scanned(String port, byte[] scan) {}
