@@ -14,6 +14,6 @@ The limit is rounded up to the next megabyte, so the gateway still judges what i
 **Cost.** The client's protocol has a new field and a new message. A commit that is on its way when the limit falls to under a quarter of it may still cost one connection, and is then unknown.
 Several large commits that arrive together still close connections, and so does an invalid request that names many megabytes of shares.
 
-**Test.** `OversizeCommitTest` was the expected failure. `OutcomesTest` and `commit-limit.test.ts` hold the clients to the limit, and `LimitsTest.aProcessIsToldOnceWhenItsCommitsMustBeSmaller` the gateway.
+**Test.** `OversizeCommitTest` was the expected failure. `OutcomesTest` and `commit-limit.test.ts` hold the clients to the limit, and `LimitsTest.aProcessIsToldOnceWhenItsCommitsMustBeSmaller` the gateway. The TypeScript tests fail without each of the four parts of that client's fix: the refusal, the holding back, and the limit from the `Welcome` and from the later message.
 
 **Review.** A tester sent commits of 1 to 30 MB from both clients to three real servers of 256 MB with TLS, before and after filling them, in the same sessions. All 26 committed or were refused as overloaded, those of 12 MB and more within 0.3 s. The TypeScript client, whose sockets were counted, kept its session. A limit that falls under a commit on its way was only read.

@@ -17,7 +17,7 @@ An application's own `resolve` is still about the id, and must be, since its ans
 
 **Cost.** One SHA-256 of each attempt in its gateway, which was not timed, and a second one of 48 bytes. `Resolve` has a new form. An outcome takes four bytes more, about 11 in place of 7. The messages between servers, the log and checkpoints have changed. One forgery in four billion passes by chance.
 
-**Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` was the expected failure, and `aMinterThatHasToResolveItsAttemptFindsItsCommitBesideAForgedOneInAnotherGroup` fails if the first commit that is found settles the answer. The wire vectors hold both clients to one fingerprint. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
+**Test.** `ReusedIdTest.aForgedAttemptUnderAnIdDoesNotPassForTheCommitOfItsMinter` and `norDoesItsYesHelpTheMinterToCommitInSomeGroupsOnly`, which failed before the fix. `norDoesItPassForThatCommitWhenTheMinterHasToResolveIt` was the expected failure, and `aMinterThatHasToResolveItsAttemptFindsItsCommitBesideAForgedOneInAnotherGroup` fails if the first commit that is found settles the answer. In `deleted-share.test.ts`, "nor that of other work under its own number…" fails if the TypeScript client resolves the id alone. The wire vectors hold both clients to one fingerprint, and fail if TypeScript leaves a part out of it. `LedgerTest.takesAFewBytesForEachCommit` allows the four bytes more.
 
 **Review.** A second person followed the digest through votes, withdrawals, rechecks and checkpoints, and found no way for two copies of one honest attempt to differ. 1,500 harsh seeds tore no commit. That was before the fix of `Resolve`.
 

@@ -8,8 +8,12 @@ Reports: C16. Harm: broken promise. State: partly fixed.
 
 **Cause.** TypeScript's types do not exist at run time, so a value is read as what is stored.
 
-**Fix.** `Decimal.valueOf` gives the number if it fits, and otherwise throws. It is still an object to `===` and `typeof`. Reading such decimals as numbers would break every program that declares a `Decimal`, so the rest needs types that are declared at run time.
-No fix is possible without those: the old program and the new one make the same call on the same bytes, and one needs a primitive where the other needs an object with `text`. Nor can the store tell them apart, as a widened 5 is stored like a decimal that was always one.
+**Fix.** `Decimal.valueOf` gives the number if it fits, and otherwise throws.
+
+*What is left, and why it has no fix.* The value is still an object to `===` and `typeof`, and JavaScript lets no object change that. So the read itself would have to give the old program a primitive.
+Take two clusters. In one the field was widened from `int`, and in the other it was always a `BigDecimal`. In both a Java program with the same record stores 5 under a new key, so the bytes are the same.
+A program that declares `fee: number` reads the first, and one that declares `fee: Decimal` the second. Their types are erased, so they are the same code making the same call on the same bytes, and get the same value. No value is both `=== 5` and a `Decimal` with its `text`.
+So no rule of reading or of storing serves both. Giving `Number.prototype` a `text` would change every number in the application, and still fail `instanceof`. Only a program that declares its types at run time could be told apart. That is a new interface, and one which the old program does not call.
 
 **Cost.** Joining a `Decimal` to a string with `+` now gives the number's text. A template string still gives the decimal's.
 
