@@ -175,7 +175,8 @@ public final class LiveQuery<T extends @Nullable Object> implements Watcher {
         boolean differsFrom(RawSnapshot later) {
             return readElsewhere
                     || (listedShares && !listsTheSameShares(later))
-                    || standings.entrySet().stream().anyMatch(noted -> Standing.of(noted.getKey(), later) != noted.getValue())
+                    || standings.entrySet().stream()
+                            .anyMatch(noted -> Standing.of(noted.getKey(), later) != noted.getValue())
                     || readsByShare.values().stream()
                             .anyMatch(reads ->
                                     differs(reads, copyOf(later, reads.base().name())));

@@ -43,7 +43,9 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
 
     /** Returns whether the value, as an edit of the stored field, is encoded otherwise than alone. */
     boolean keepsPartOf(@Nullable Slice stored, @Nullable Object value) {
-        return stored != null && hidesIn(stored) && !Arrays.equals(codec.encodeOver(value, stored), codec.encodeNullable(value));
+        return stored != null
+                && hidesIn(stored)
+                && !Arrays.equals(codec.encodeOver(value, stored), codec.encodeNullable(value));
     }
 
     private boolean hidesIn(Slice stored) {

@@ -152,7 +152,9 @@ final class MovedConstants {
         } else if (record.isSingleton()) {
             noteGiven(Constant.lookAlikeOf(record), true);
         } else if (!ReadRecords.wasRead(value)) {
-            record.components().forEach(component -> noteGiven(component.codec(), component.property().in(value)));
+            record.components()
+                    .forEach(component ->
+                            noteGiven(component.codec(), component.property().in(value)));
         }
     }
 
@@ -168,10 +170,12 @@ final class MovedConstants {
             String type = constant.type.getSimpleName();
             boolean mayGoElsewhere = lookAlikesGiven(constant.type) > Math.max(0, kept.of(constant));
             if (dropped.of(constant) > 0 && leftOut.contains(constant.type)) {
-                return "This edit drops a " + type + " that this version does not know, and that a constructor has left "
+                return "This edit drops a " + type
+                        + " that this version does not know, and that a constructor has left "
                         + "out of a collection. Let the constructor keep it, or use overwrite.";
             } else if (dropped.of(constant) > 0 && mayGoElsewhere) {
-                return "This edit drops a " + type + " that this version does not know, and writes what that is read as "
+                return "This edit drops a " + type
+                        + " that this version does not know, and writes what that is read as "
                         + "in another place. If it moves the value, that would be lost. If not, drop it with an update "
                         + "of that field alone, or, if both places are in one field, with a newer version.";
             } else if (changesNothing && kept.of(constant) > 0 && mayGoElsewhere) {

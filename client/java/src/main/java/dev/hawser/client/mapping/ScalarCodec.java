@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
 record ScalarCodec(
         Function<Object, byte[]> encoder,
         Function<Slice, ?> decoder,
-        @Override @Nullable Object whenNull, boolean dropsScale) implements Codec {
+        @Override @Nullable Object whenNull,
+        boolean dropsScale)
+        implements Codec {
     private static final Map<Class<?>, ScalarCodec> BY_TYPE = table();
 
     /** Returns the codec for the type, or null if it is no scalar. */
@@ -69,7 +71,9 @@ record ScalarCodec(
 
     @Override
     public boolean hides(Slice stored) {
-        return dropsScale && Tag.DECIMAL.marks(stored) && Values.toDecimal(stored).scale() != 0;
+        return dropsScale
+                && Tag.DECIMAL.marks(stored)
+                && Values.toDecimal(stored).scale() != 0;
     }
 
     /** An update may give a narrower type than the field's, so the two numbers are compared by their bytes. */

@@ -48,7 +48,9 @@ record SetCodec(Codec element) implements ContainerCodec {
     @Override
     public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
         if (Tag.SET.marks(stored)) {
-            Values.toParts(Tag.SET, stored).stream().filter(element::knows).forEach(part -> element.forEachShown(part, visitor));
+            Values.toParts(Tag.SET, stored).stream()
+                    .filter(element::knows)
+                    .forEach(part -> element.forEachShown(part, visitor));
         }
     }
 

@@ -361,14 +361,17 @@ class VersionsTest {
         var stored = new Plan(new Stay("Oslo", Place.CUSTOMS), List.of(new Stay("Kiel", Place.RAIL)));
 
         assertRefused(() -> edited(
-                stored, OldPlan.class, plan -> new OldPlan(new OldStay("Oslo", plan.rest().get(0).place()), List.of())));
+                stored,
+                OldPlan.class,
+                plan -> new OldPlan(new OldStay("Oslo", plan.rest().get(0).place()), List.of())));
     }
 
     record History(NewStatus status, @Nullable NewStatus previous) {}
 
     @Test
     void soIsOneIntoAFieldThatLookedTheSameBefore() {
-        record OldHistory(@Nullable OldStatus status, @Nullable OldStatus previous) {}
+        record OldHistory(
+                @Nullable OldStatus status, @Nullable OldStatus previous) {}
 
         assertRefused(() -> edited(
                 new History(NewStatus.QUARANTINED, null),
@@ -419,16 +422,23 @@ class VersionsTest {
         var stored = new Log(1, List.of(NewStatus.QUARANTINED));
         var heavier = new Log(2, stored.steps());
 
-        assertRefused(() ->
-                edited(stored, Replacing.class, log -> new Replacing(1, List.of(log.steps().get(0), OldStatus.LOADED))));
+        assertRefused(() -> edited(
+                stored,
+                Replacing.class,
+                log -> new Replacing(1, List.of(log.steps().get(0), OldStatus.LOADED))));
         assertRefused(() -> edited(stored, Removing.class, log -> new Removing(1, List.of(OldStatus.LOADED))));
-        assertThat(edited(stored, Replacing.class, log -> new Replacing(2, log.steps()))).isEqualTo(heavier);
-        assertThat(edited(stored, Removing.class, log -> new Removing(2, log.steps()))).isEqualTo(heavier);
+        assertThat(edited(stored, Replacing.class, log -> new Replacing(2, log.steps())))
+                .isEqualTo(heavier);
+        assertThat(edited(stored, Removing.class, log -> new Removing(2, log.steps())))
+                .isEqualTo(heavier);
     }
 
     @Test
     void recordsThatWereReadAreDroppedAndMovedFreelyWithTheirUnknownConstants() {
-        assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.first(), plan.rest().subList(1, 2))))
+        assertThat(edited(
+                        PLAN,
+                        OldPlan.class,
+                        plan -> new OldPlan(plan.first(), plan.rest().subList(1, 2))))
                 .isEqualTo(new Plan(PLAN.first(), PLAN.rest().subList(1, 2)));
         assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.rest().get(1), List.of())))
                 .isEqualTo(new Plan(PLAN.rest().get(1), List.of()));
@@ -700,7 +710,8 @@ class VersionsTest {
         older.put(charges, KEY, new OldCharge("Hull", 5));
         ObjectMapper.of(OldBill.class).update(bills, KEY, Update.set("extras", List.of(5, 6)));
 
-        assertThat(newer.decode(older.encode(older.decode(newer.encode(BILL.last()))))).isEqualTo(BILL.last());
+        assertThat(newer.decode(older.encode(older.decode(newer.encode(BILL.last())))))
+                .isEqualTo(BILL.last());
         assertThat(charges.hasRead(KEY)).isTrue();
         assertThat(newer.get(charges, KEY)).isEqualTo(new Charge("Hull", FIVE));
         assertThat(ObjectMapper.of(Bill.class).get(bills, KEY))

@@ -59,7 +59,7 @@ class CollectionsTest extends TwoProcesses {
     }
 
     @Test
-    void addsThatEachFitCommitThoughTheirSumIsBeyondALong() {
+    void addsThatEachFitCommitThoughTheirSumIsBeyondALong() throws Exception {
         SharedCounter balance = yard.counter("balance");
         us.run(tx -> balance.set(tx, -10));
 

@@ -29,7 +29,9 @@ public final class Stakes {
         static final Stake NONE = new Stake(BigInteger.ZERO, null);
 
         Stake with(Write write) {
-            return write instanceof Change.Add add ? new Stake(delta.add(BigInteger.valueOf(add.delta())), bounds) : this;
+            return write instanceof Change.Add add
+                    ? new Stake(delta.add(BigInteger.valueOf(add.delta())), bounds)
+                    : this;
         }
 
         Stake with(Guard guard) {

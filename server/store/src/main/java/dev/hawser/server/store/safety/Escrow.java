@@ -106,7 +106,8 @@ final class Escrow {
         if (low == Long.MIN_VALUE || high == Long.MAX_VALUE) {
             return false;
         }
-        return bounds.min() <= plus(low, fall(heldDelta).negate()) && plus(high, rise(heldDelta).negate()) <= bounds.max();
+        return bounds.min() <= plus(low, fall(heldDelta).negate())
+                && plus(high, rise(heldDelta).negate()) <= bounds.max();
     }
 
     private static BigInteger fall(BigInteger delta) {
