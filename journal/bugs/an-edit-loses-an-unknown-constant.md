@@ -11,21 +11,22 @@ Reports: none. Harm: lost data. State: partly fixed.
 **Fix.** An edit is refused with a `MappingException` if it drops or reorders some of a list's elements that differ in unknown parts alone. An element of a set that was read elsewhere replaces the equal one.
 
 For the rest `MovedConstants` has one rule. A constant may have been moved to any place, at any depth of what the program built, that is given what the constant is read as and does not hold it afterwards. The edit is then refused if it drops the constant, or if it changes nothing, as a swap would.
-What a constant is read as includes a constructor's default, and an edit that drops one which a constructor has left out of a list is refused too. Blind writes are judged on their snapshot. A plain Kotlin object with unknown fields counts as such a constant. Put alone, it is refused unless the process has read it from those very fields only.
+What a constant is read as includes the default that a constructor gives for it, where it was read or where it arrives, and an edit that drops one which a constructor has left out of a list is refused too. Blind writes are judged on their snapshot. A plain Kotlin object with unknown fields counts as such a constant. Put alone, it is refused unless the process has read it from those very fields only.
 
 *What is left, and why it has no fix.* Let a record have the weight 1, and two constants that are both read as `UNKNOWN`. One program writes `new Box(2, box.from(), box.to())`, and another `new Box(2, box.to(), box.from())`.
 Both hand the library the same two references after the same reads, so it must do the same for both. Keeping the constants is wrong for the second, and swapping them for the first. Refusing is wrong for the first, which is the ordinary edit that objects.md promises.
 Nothing can tell the calls apart: the library does not see a record's accessors being called, and a second instance of a constant, or of a plain object, would fail the program's own `==`.
-The same holds if the two places are under different keys, and for a copy that leaves the constant where it was, which is the same call as writing `UNKNOWN` on purpose.
+The same holds if the two places are under different keys, for a copy that leaves the constant where it was, which is the same call as writing `UNKNOWN` on purpose, and for `UNKNOWN` itself that is moved over a constant.
 
 **Cost.** Some harmless edits are the same call as a move, and are refused too: overwriting an unknown constant while another place of its enum looks the same, and a built `put` that changes nothing in an object with two such places. The message says what to do.
 Of two different unknown constants in one nested map, an old program cannot remove just one. Edits that change something, and drop no unknown constant, work as before. An edit of an object with unknown parts walks it a few times more, which was not timed.
 
 **Test.** In `VersionsTest`: `anEditThatMayDropTheWrongUnknownConstantFromAListIsRefused`, `anEditThatMayMoveAnUnknownConstantWithinItsObjectIsRefused` and `anElementOfANestedSetThatWasReadElsewhereBringsItsOwnUnknownFields`. All failed before the fix.
-So did `aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList`, the four tests after it, `aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot`, and `UnknownChoiceTest.aSwapOfPlainObjectsWithUnknownFieldsIsRefusedButAnEditBesideThemIsNot`.
+So did `aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList`, the five tests after it, `aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot`, and `UnknownChoiceTest.aSwapOfPlainObjectsWithUnknownFieldsIsRefusedButAnEditBesideThemIsNot`.
 `twoUnknownConstantsCanBeSwappedInAnEditThatAlsoChangesSomethingElse` is expected to fail.
 
 **Review.** A tester broke the first fix on real servers. Writing a nested set back unchanged dropped one of two elements that were read as one, which was new. A constant was still lost as a null, as a map's key, in a list that was rotated, and over another unknown one. Each is mended, and has a test in `VersionsTest` that failed before.
 The tester then ran twelve edits of constants and seven of sets on the second fix, against a real server. Each was right or refused.
+The developer of the third fix ran some 170,000 random edits of a record with seven places against a model. That found the default where a constant arrives. With it mended, each of 9,657 moves of an unknown constant was right or refused, no constant vanished, and none of 29,261 edits beside the constants was refused. Nobody else has tried that fix.
 
 **For users.** An old Java program reads all enum constants that it does not know as one value, so a swap or copy of one is lost without an error if the same write also changes something else, or if the constant goes into a record that is built for another key, and so is such a swap of plain Kotlin objects inside a record.

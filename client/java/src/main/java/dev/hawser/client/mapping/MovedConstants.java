@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,29 +62,42 @@ final class MovedConstants {
         return places.size() > 1 || !places.stream().allMatch(RecordCodec::isConstant);
     }
 
-    /**
-     * Returns why an edit must be refused, or null if it need not be.
-     *
-     * @param values the fields that the edit names
-     */
-    static @Nullable String riskOf(
-            RecordCodec record, Map<String, @Nullable Object> values, byte[] before, Supplier<byte[]> edited) {
-        var moved = new MovedConstants();
-        try {
-            byte[] after = edited.get();
-            record.forEachShownIn(Slice.of(before), moved.dropped::add);
-            record.forEachShownIn(Slice.of(before), moved::noteDefaults);
-            record.forEachShownIn(Slice.of(after), moved.dropped::remove);
+    /** Returns why a put of a built record must be refused, or null if it need not be. */
+    static @Nullable String riskOfPut(RecordCodec record, Object value, byte[] before, byte[] after) {
+        return riskOf(record, before, after, moved -> {
+            moved.noteGivenRecord(record, value);
+            record.forEachShownIn(Slice.of(after), moved.kept::add);
+        });
+    }
+
+    /** Returns the same for an update of some fields. */
+    static @Nullable String riskOfUpdate(
+            RecordCodec record, Map<String, @Nullable Object> values, byte[] before, byte[] after) {
+        return riskOf(record, before, after, moved -> {
             for (Component component : record.components()) {
                 if (values.containsKey(component.name())) {
                     moved.noteGiven(component.codec(), values.get(component.name()));
                     Slice field = Fields.find(after, component.name());
-                    if (field != null) {
-                        component.codec().forEachShown(field, moved.kept::add);
-                    }
+                    component.codec().forEachShown(field == null ? Slice.of(Values.NULL) : field, moved.kept::add);
                 }
             }
-            return moved.judge(Arrays.equals(before, after));
+        });
+    }
+
+    private static @Nullable String riskOf(
+            RecordCodec record, byte[] before, byte[] after, Consumer<MovedConstants> noteWritten) {
+        var moved = new MovedConstants();
+        try {
+            record.forEachShownIn(Slice.of(before), moved.dropped::add);
+            record.forEachShownIn(Slice.of(after), moved.dropped::remove);
+            boolean changesNothing = Arrays.equals(before, after);
+            if (moved.dropped.unknown().stream()
+                    .noneMatch(constant -> changesNothing || moved.dropped.of(constant) > 0)) {
+                return null;
+            }
+            record.forEachShownIn(Slice.of(before), moved::noteDefaults);
+            noteWritten.accept(moved);
+            return moved.judge(changesNothing);
         } catch (MalformedException damaged) {
             // Writing over a value that cannot be read is the only way to repair it.
             return null;
@@ -114,18 +127,37 @@ final class MovedConstants {
         if (Objects.equals(shown, codec.decodeNullable(stored))) {
             return;
         }
-        var gains = new Tally();
-        codec.forEachShown(Slice.of(codec.encodeNullable(shown)), gains::add);
-        codec.forEachShown(stored, gains::remove);
         Map<Class<?>, Integer> byType = new HashMap<>();
+        noteReplacements(codec, stored, shown)
+                .forEach((constant, gain) -> byType.merge(constant.type, gain, Integer::sum));
+        byType.values().removeIf(gain -> gain >= 0);
+        leftOut.addAll(byType.keySet());
+    }
+
+    /** A constant that was moved into a built record has passed that record's constructor too. */
+    private void noteDefaults(RecordCodec record, Object built, Component component) {
+        Object value = component.property().in(built);
+        Object unknown = RecordCodec.withStandIns(component.codec(), value);
+        Object rebuilt = Objects.equals(value, unknown) ? null : record.rebuiltWith(built, component, unknown);
+        if (rebuilt != null && !Objects.equals(unknown, component.property().in(rebuilt))) {
+            noteReplacements(
+                    component.codec(),
+                    Slice.of(component.codec().encodeNullable(unknown)),
+                    component.property().in(rebuilt));
+        }
+    }
+
+    /** Takes what a constructor has added to a value for look-alikes, and returns how many it has gained of each constant. */
+    private Map<Constant, Integer> noteReplacements(Codec codec, Slice argument, @Nullable Object result) {
+        var gains = new Tally();
+        codec.forEachShown(Slice.of(codec.encodeNullable(result)), gains::add);
+        codec.forEachShown(argument, gains::remove);
         gains.counts.forEach((constant, gain) -> {
-            byType.merge(constant.type, gain, Integer::sum);
             if (gain > 0 && !constant.isUnknown) {
                 lookAlikes.add(constant);
             }
         });
-        byType.values().removeIf(gain -> gain >= 0);
-        leftOut.addAll(byType.keySet());
+        return gains.counts;
     }
 
     private void noteGiven(Codec codec, @Nullable Object value) {
@@ -152,9 +184,10 @@ final class MovedConstants {
         } else if (record.isSingleton()) {
             noteGiven(Constant.lookAlikeOf(record), true);
         } else if (!ReadRecords.wasRead(value)) {
-            record.components()
-                    .forEach(component ->
-                            noteGiven(component.codec(), component.property().in(value)));
+            for (Component component : record.components()) {
+                noteGiven(component.codec(), component.property().in(value));
+                noteDefaults(record, value, component);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import dev.hawser.kernel.objects.Fields;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -402,6 +403,27 @@ class VersionsTest {
         older.update(blind, KEY, Update.set("status", OldStatus.EMPTY));
         assertThat(ObjectMapper.of(History.class).get(blind, KEY))
                 .isEqualTo(new History(NewStatus.EMPTY, NewStatus.LOADED));
+    }
+
+    @Test
+    void soIsOneIntoAPlaceWhereAConstructorGivesADefault() {
+        record Log(NewStatus status, NewStatus previous, List<NewStatus> steps) {}
+        record OldLog(OldStatus status, OldStatus previous, List<OldStatus> steps) {
+            OldLog {
+                previous = Objects.requireNonNullElse(previous, OldStatus.EMPTY);
+                steps = steps.stream()
+                        .map(step -> Objects.requireNonNullElse(step, OldStatus.EMPTY))
+                        .toList();
+            }
+        }
+        var stored = new Log(NewStatus.QUARANTINED, NewStatus.LOADED, List.of());
+        OldStatus loaded = OldStatus.LOADED;
+
+        assertRefused(() -> edited(stored, OldLog.class, log -> new OldLog(loaded, log.status(), List.of())));
+        assertRefused(() -> edited(
+                stored, OldLog.class, log -> new OldLog(loaded, loaded, Collections.singletonList(log.status()))));
+        assertThat(edited(stored, OldLog.class, log -> new OldLog(loaded, loaded, List.of(loaded))))
+                .isEqualTo(new Log(NewStatus.LOADED, NewStatus.LOADED, List.of(NewStatus.LOADED)));
     }
 
     @Test
