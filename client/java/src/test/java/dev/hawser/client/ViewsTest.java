@@ -224,6 +224,23 @@ class ViewsTest extends ClientStory {
     }
 
     @Test
+    void noMessageOfANewSessionNamesMoreSharesThanAGatewayTakes() {
+        List<Integer> ids = IntStream.range(100, 10_000).boxed().toList();
+        client.openAsync(ids.stream().map(String::valueOf).toList());
+        gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), ids), end(101));
+
+        assertThat(reconnect().shares()).hasSize(4_096);
+        List<ToGateway.Reopen> rest = gateway.takeAll(ToGateway.Reopen.class);
+        assertThat(rest).map(reopen -> reopen.shares().size()).containsExactly(4_096, 1_710);
+        gateway.send(new ToProcess.Opened(rest.get(0).request(), rest.get(0).shares()), end(102));
+        assertThat(client.snapshot().time()).isEqualTo(101);
+
+        gateway.send(new ToProcess.Opened(rest.get(1).request(), rest.get(1).shares()), end(103));
+        assertThat(client.snapshot().time()).isEqualTo(103);
+        assertThat(client.snapshot().unavailableShares()).isEmpty();
+    }
+
+    @Test
     void noViewShowsACommitInOneShareWhileItIsADoubtInAnother() {
         gateway.send(
                 entry(YARD, 101, MOVE, doubt(MOVE, "slot")), entry(BERTH, 102, MOVE, doubt(MOVE, "slot")), end(102));

@@ -15,6 +15,7 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -150,8 +151,8 @@ public final class Openings {
         List<LiveShare> adrift = views.sharesAdrift().stream()
                 .filter(share -> !askedFor.containsKey(share.handle.name()))
                 .toList();
-        if (!adrift.isEmpty()) {
-            reopen(adrift, share -> 0, views::rejoinAfresh, problem -> onLeftAdrift(adrift, problem))
+        for (List<LiveShare> batch : inBatches(adrift)) {
+            reopen(batch, share -> 0, views::rejoinAfresh, problem -> onLeftAdrift(batch, problem))
                     .retryOnlyWhile(() -> false);
         }
         advance();
@@ -195,7 +196,18 @@ public final class Openings {
      * shares are worth another.
      */
     void askBack(List<LiveShare> shares) {
-        reopen(shares, share -> share.asideAt, views::rejoin, problem -> {}).retryOnlyWhile(() -> false);
+        for (List<LiveShare> batch : inBatches(shares)) {
+            reopen(batch, share -> share.asideAt, views::rejoin, problem -> {}).retryOnlyWhile(() -> false);
+        }
+    }
+
+    /** An operator's session may hold more shares than one request can name. */
+    private static List<List<LiveShare>> inBatches(List<LiveShare> shares) {
+        List<List<LiveShare>> batches = new ArrayList<>();
+        for (int from = 0; from < shares.size(); from += ToGateway.MAX_NAMED_SHARES) {
+            batches.add(shares.subList(from, Math.min(shares.size(), from + ToGateway.MAX_NAMED_SHARES)));
+        }
+        return batches;
     }
 
     /** Asks by id, so that no later share of the same name can take the place of one that has been deleted. */

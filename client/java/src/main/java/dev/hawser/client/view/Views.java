@@ -120,7 +120,8 @@ public final class Views {
         var measured = new ByteWriter().writeString(token);
         resumed = new ArrayList<>();
         for (LiveShare share : byId.values()) {
-            if ((share.standing == Standing.CURRENT || share.unavailable) && measured.size() < HELLO_BYTES) {
+            boolean fits = measured.size() < HELLO_BYTES && resumed.size() < ToGateway.MAX_NAMED_SHARES;
+            if ((share.standing == Standing.CURRENT || share.unavailable) && fits) {
                 measured.writeVarint(share.handle.id());
                 resumed.add(share.handle.id());
             } else if (share.unavailable) {

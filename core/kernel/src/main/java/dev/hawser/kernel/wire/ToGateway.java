@@ -14,6 +14,9 @@ import java.util.List;
 public sealed interface ToGateway extends Message {
     int VERSION = 4;
 
+    /** The most shares that a hello or a request to open may name. */
+    int MAX_NAMED_SHARES = 4_096;
+
     /**
      * Starts a session.
      *

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A session's numbered requests, each of which needs the directory and gets one reply or a failure. */
 final class Requests {
     /** As many shares as a hello can name, so that any session can be resumed. */
-    static final int MAX_SHARES = 4_096;
+    static final int MAX_SHARES = ToGateway.MAX_NAMED_SHARES;
 
     /** A request whose reply can be large counts as this large, which limits how many are under way. */
     private static final int LARGE_REPLY_BYTES = 1 << 20;
