@@ -1,17 +1,23 @@
 # A move to another gateway threw away an answer that was on its way
 
-Reports: none. Harm: broken promise. State: partly fixed.
+Reports: none. Harm: broken promise. State: fixed.
 
-**Found by** the simulation, when another change drew one more random number.
+**Found by** the simulation, when another change drew one more random number. A tester of the first fix found the second cause.
 
 **How it showed.** In `SlowHandoffsTest`, a call with a deadline of 1.2 s and a round trip of 80 ms ended as unknown, with no fault at all. The guide allows that only if the connection breaks. Nothing was lost or misreported.
 
 **Cause.** The gateway had referred the process to another, to even out the load. The process sent its attempt with 182 ms left, and it committed. The candidate was ready 54 ms after the send, and the process closed its session with the answer on the way. The new session's answer came 32 ms too late. A planned stop did the same, and the TypeScript client had the same rule. The test was right.
 
-**Fix.** A process that is asked to move lets the candidate's pulse pass while an attempt is unanswered that has less time left than a move may take, which is about nine round trips. It looks again at the next pulse. Before a planned stop it lets only four pass, so as not to hold the stop up. So a process that has such an attempt under way at five pulses in a row can still lose an answer there. To close that, it would have to hold back new attempts, or keep hearing the old session.
+Second, a call that began during the move waited for the new session, and was then sent as long as a tenth of its deadline was left. That may be less than a round trip. A second run of a body had the same margin.
+
+**Fix.** In both clients, a process that is asked to move lets the candidate's pulse pass while an attempt is unanswered that has less time left than a move may take, which is about nine round trips. It looks again at the next pulse.
+Before a planned stop it lets only four pass, so as not to hold the stop up. From the second on it sends no new attempts, so those under way have three quarters of a second for their answers. One that takes longer still is left behind, as if the connection had broken.
+
+A call that has waited is sent only while a round trip is left beyond that margin, or two if it has waited for a session, whose own round trip is not known yet. Otherwise it is refused, and is known not to have been applied.
 
 **Cost.** A move may come later, by up to a second before a planned stop. A process that always has such an attempt under way declines a referral after ten seconds, and stays.
+Before a planned stop, its calls wait about a quarter of a second longer. A call whose deadline is shorter than the move is refused, and so are a few that would just have committed.
 
-**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. The one for the rest is an expected failure. In TypeScript, two tests in `routes.test.ts`.
+**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
 
-**For users.** When its gateway is stopped on purpose, a process that keeps sending transactions with only a few round trips left to their deadlines may get an unknown outcome, which resolves as usual.
+**Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.

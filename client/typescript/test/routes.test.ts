@@ -133,6 +133,36 @@ test('on notice, a process waits for such an answer, but only for a second', asy
   expect(present()).not.toBe(first.host);
 });
 
+test('if the next pulse finds such an answer under way too, new attempts wait for the next session', async () => {
+  const { connection, first, present, calls } = await start();
+  await pass(500);
+  calls.areUrgent = true;
+  first.say(new Writer().byte(CLOSING));
+  await pass(50);
+  expect(connection.isReadyForAttempts).toBe(true);
+
+  await pass(450);
+  expect(present()).toBe(first.host);
+  expect(connection.isReadyForAttempts).toBe(false);
+
+  calls.areUrgent = false;
+  await pass(500);
+  expect(present()).not.toBe(first.host);
+  expect(connection.isReadyForAttempts).toBe(true);
+});
+
+test('new attempts go on if the next gateway falls silent meanwhile', async () => {
+  const { connection, first, others, present, calls, frozen } = await start();
+  calls.areUrgent = true;
+  first.say(new Writer().byte(CLOSING));
+  await pass(500);
+  for (const host of others) frozen.add(host);
+
+  await pass(1000);
+  expect(present()).toBe(first.host);
+  expect(connection.isReadyForAttempts).toBe(true);
+});
+
 test('a process with one address stays when referred, and leaves on notice', async () => {
   const { links, first } = await start(['proxy:1']);
   first.say(naming(REFERRAL, ['a:1']));

@@ -220,3 +220,20 @@ test('round trips that were held up do not make a process wait long for a dial t
   expect(gateway.packets).not.toBe(lostDial);
   expect(hawser.state).toBe('disconnected');
 });
+
+test('a call that has waited for a session is not sent too late for its answer', async () => {
+  const { gateway, hawser, ship } = await ScriptedGateway.start();
+  await vi.advanceTimersByTimeAsync(1_000);
+  // This makes the round trip over a quarter of a second.
+  await gateway.pulseFor(gateway.lastProbe - 1);
+  gateway.breakLink();
+  gateway.packets.length = 0;
+
+  const hurried = hawser.tryTransact((tx) => ship.put(tx, 'a', 'x'), { deadlineMs: 300 });
+  void hawser.tryTransact((tx) => ship.put(tx, 'b', 'x'));
+  await gateway.welcome();
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(await hurried).toMatchObject({ status: 'refused' });
+  expect(gateway.sent('submit')).toHaveLength(1);
+});

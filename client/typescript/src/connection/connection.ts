@@ -121,9 +121,9 @@ export class Connection {
     return this.#session?.isWelcomed ?? false;
   }
 
-  /** Whether there is a session, and the process knows the cluster's time well enough to send an attempt with a new id. */
+  /** Whether there is a session that is not about to be left, and the cluster's time is known well enough to send a new id. */
   get isReadyForAttempts(): boolean {
-    return this.isUp && this.clusterTime.askedAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
+    return this.isUp && !this.#chooser.isLeaving && this.clusterTime.askedAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
   }
 
   /** Whether what the process knows of the cluster may be from before a pause of its own. */

@@ -52,6 +52,7 @@ interface Search {
   probes: number;
   betterPulses: number;
   pulsesLetPass: number;
+  leavingUntilTicks: number;
   /** Whether the candidate is told only of the shares that are out of reach. A gateway that reaches none of them declines. */
   onlyAsks: boolean;
 }
@@ -78,6 +79,12 @@ export class RouteChooser {
     private readonly addresses: Addresses,
     private readonly traveller: Traveller,
   ) {}
+
+  /** Whether new attempts must wait for the next session, so that those under way are the last that this one has to answer. */
+  get isLeaving(): boolean {
+    const search = this.#searches.get('notice');
+    return search !== undefined && search.ticks < search.leavingUntilTicks;
+  }
 
   onHeard(): void {
     this.#end('silence');
@@ -181,7 +188,7 @@ export class RouteChooser {
     this.#end(reason);
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
-    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0 };
+    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0, leavingUntilTicks: 0 };
     const search = { reason, unasked, candidates: new Set<Session>(), onlyAsks, ...counts };
     this.#searches.set(reason, search);
     this.#askNext(search);
@@ -262,7 +269,9 @@ export class RouteChooser {
   #waitsForAnswer(search: Search): boolean {
     if (search.reason !== 'referral' && search.reason !== 'notice') return false;
     if (!this.traveller.awaitsUrgentAnswer()) return false;
-    return search.reason === 'referral' || ++search.pulsesLetPass <= MOST_PULSES_AFTER_NOTICE;
+    // No gap has come by itself, so one is made. It lasts until the next pulse, or a little longer if none comes.
+    if (search.reason === 'notice' && ++search.pulsesLetPass > 1) search.leavingUntilTicks = search.ticks + 3;
+    return search.pulsesLetPass <= MOST_PULSES_AFTER_NOTICE;
   }
 
   #probe(search: Search, candidate: Session): void {

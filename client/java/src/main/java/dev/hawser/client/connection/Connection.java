@@ -106,6 +106,11 @@ public final class Connection {
         return session != null && session.isWelcomed();
     }
 
+    /** Tells whether there is a session that takes new attempts. One that is about to be left only answers those that it has. */
+    public boolean isStaying() {
+        return isUp() && (chooser == null || !chooser.isLeaving());
+    }
+
     public boolean isCongested() {
         return session != null && session.isCongested();
     }

@@ -138,6 +138,12 @@ final class RouteChooser {
                         : List.of());
     }
 
+    /** Tells whether new attempts must wait for the next session, so that those under way are the last that this one has to answer. */
+    boolean isLeaving() {
+        Search search = searches.get(Reason.NOTICE);
+        return search != null && search.ticks < search.leavingUntilTicks;
+    }
+
     void tick() {
         List.copyOf(searches.values()).forEach(Search::tick);
         if (!outOfTouch.isEmpty() && !searches.containsKey(Reason.OUT_OF_TOUCH) && connection.isUp()) {
@@ -261,6 +267,7 @@ final class RouteChooser {
         private long probes;
         private int betterPulses;
         private int pulsesLetPass;
+        private int leavingUntilTicks;
 
         /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
         private boolean onlyAsks;
@@ -365,9 +372,14 @@ final class RouteChooser {
 
         /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */
         private boolean waitsForAnswer() {
-            return (reason == Reason.REFERRAL || reason == Reason.NOTICE)
-                    && connection.awaitsUrgentAnswer()
-                    && (reason == Reason.REFERRAL || ++pulsesLetPass <= MOST_PULSES_AFTER_NOTICE);
+            if ((reason != Reason.REFERRAL && reason != Reason.NOTICE) || !connection.awaitsUrgentAnswer()) {
+                return false;
+            } else if (reason == Reason.NOTICE && ++pulsesLetPass > 1) {
+                // No gap has come by itself, so one is made. It lasts until the next pulse, or a little longer if none
+                // comes.
+                leavingUntilTicks = ticks + 3;
+            }
+            return pulsesLetPass <= MOST_PULSES_AFTER_NOTICE;
         }
 
         private void probe(Session candidate) {

@@ -229,6 +229,8 @@ final class Diagnosis {
         long roundTripMicros = connection.probes().roundTripMicros();
         if (stage == Stage.SENT || (stage == Stage.QUEUED && !connection.isUp())) {
             return refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
+        } else if (stage == Stage.QUEUED && call.timing.hasWaitedForSession() && !calls.admission.viewStandsStill()) {
+            return refused(RefusalReason.UNAVAILABLE, "It waited for a gateway, and then had no time for an answer.");
         } else if (stage == Stage.AWAITING_TOKEN) {
             return refused(
                     RefusalReason.STALE_VIEW,

@@ -20,6 +20,7 @@ final class Timing {
     private long lastBodyMicros;
     private long longestMicros;
     private long threadWaitMicros;
+    private boolean hasWaitedForSession;
 
     Timing(Calls calls, long allowedMicros) {
         this.calls = calls;
@@ -32,6 +33,7 @@ final class Timing {
         long nowMicros = calls.loop.nowMicros();
         long tookMicros = inStageMicros(nowMicros);
         stageSinceMicros = nowMicros;
+        hasWaitedForSession |= next == Stage.QUEUED && !calls.hasSession();
         try {
             if (listener != null && ended != Stage.DONE) {
                 listener.onStageEnded(publicStage(ended, next), TimeUnit.MICROSECONDS.toNanos(tookMicros));
@@ -64,7 +66,19 @@ final class Timing {
 
     /** An attempt that was sent at the last moment would turn a plain no into an unknown. One that has not waited may take that risk. */
     boolean isTooLateToSend(boolean hasNotWaited) {
-        return hasAtMostMargins(hasNotWaited ? 0 : 1);
+        long leftMicros = deadlineMicros - calls.loop.nowMicros();
+        return leftMicros <= 0 || (!hasNotWaited && leftMicros <= neededForAnswerMicros());
+    }
+
+    /** The margin of a short deadline may be less than the link alone takes. A new session's round trip is not known yet. */
+    private long neededForAnswerMicros() {
+        long linkMicros =
+                (hasWaitedForSession ? 2 : 1) * calls.connection.probes().roundTripMicros();
+        return Math.min(calls.answerMicros(), marginMicros() + linkMicros);
+    }
+
+    boolean hasWaitedForSession() {
+        return hasWaitedForSession;
     }
 
     /** A gateway that is behind can take seconds to answer, so the usual margin would leave many outcomes unknown. */

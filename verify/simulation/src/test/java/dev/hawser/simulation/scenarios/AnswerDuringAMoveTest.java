@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -45,7 +45,6 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
     void aPlannedStopLeavesNoOutcomeUnknownToAProcessThatIsAlwaysInAHurry() {
         Writer writer =
                 crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
@@ -67,6 +66,33 @@ class AnswerDuringAMoveTest {
         story.passMillis(1_000);
 
         assertThat(calls).noneMatch(call -> call.getNow(null) instanceof Outcome.Unknown);
+    }
+
+    @Test
+    void aCallThatBeginsDuringAMoveIsNotSentTooLateForItsAnswer() {
+        Writer writer =
+                crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
+        moveAway();
+        story.passMillis(5_000);
+        List<String> moved = notingMoves();
+        story.cluster.timeline().after(1, gateway::stop);
+        story.cluster.await(() -> moved.contains(writer.client.name()), Micros.ofSeconds(5), () -> "the process moves");
+
+        List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
+        for (int millis = 50; millis <= 500; millis += 25) {
+            calls.add(writer.client.hawser().runAsync(HASTY.withDeadline(Duration.ofMillis(millis)), tx -> {
+                writer.share("share0").counter("n").add(tx, 1);
+            }));
+        }
+        story.passMillis(1_000);
+
+        assertThat(calls)
+                .map(call -> call.getNow(null))
+                .anyMatch(Outcome.Committed.class::isInstance)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .isNotEmpty()
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.UNAVAILABLE);
     }
 
     private boolean isAtTheGateway(Writer writer) {
