@@ -1,17 +1,25 @@
 # Planned changes fail transactions on busy cores
 
-Reports: K36. Harm: broken promise. State: open.
+Reports: K36. Harm: broken promise. State: partly fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
 **How it showed.** Drills on five cores failed thousands of transactions, and growth under load failed 356 writes. In the simulation, 203 calls failed when leads went to a new store that was short of processor time.
 
-**Cause.** A lead goes to any server that has kept up with the log for 2 s, and is taken away only after it has been slow for a while.
+**Cause.** A lead went to any server that had kept up with the log for 2 s, and was taken away only after it had been slow for a while. Following takes far less time than leading.
 
-**Fix.** Not tried yet.
+**Fix.** Each store measures how late the ticks of its replicas' loops are, and its heartbeat says so. A leader hands a lead back, or to a new store, only once that has for 2 s been no later than twice the leader's own, plus 2 ms. The leader's log says when it waits for that.
+A leader that is stopped or drained passes such servers over if there is another.
 
-**Cost.** None yet.
+*What is left:*
 
-**Test.** `BackToNormalTest.aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls` is expected to fail.
+- A store that is too slow to catch up from a checkpoint has the leader slow its log, and with it the writers. Without that brake the expected failure passes. But a follower that takes in less than the writers offer then [never catches up](a-replica-fetches-checkpoints-for-ever.md), and the group stays one failure from an outage. So the brake stays.
+- If all servers are short of time, a stop leaves the same work to fewer of them, and no choice of leader helps. With every store slowed alike, a restart failed 4 of 8,000 calls in the simulation.
+- The first leader of a new group is chosen without this measure, and so is the successor of a leader whose replica moves away while its server stays.
+- The drills and the growth were not repeated, so it is not known how many of their failures had the cause that is fixed.
 
-**For users.** Adding, draining or restarting servers can fail transactions if the machines have no processor time to spare.
+**Cost.** The heartbeat has one more number. While a store stays short of time, the leads that are meant for it stay where they are, and `status --wait` goes on waiting.
+
+**Test.** In `BackToNormalTest`, `aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls` and `aRestartedStoreGetsItsLeadBackOnlyOnceItHasProcessorTime` fail without the fix. `aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp` is expected to fail.
+
+**For users.** Adding, draining or restarting servers can fail transactions if the other machines have no processor time to spare, or if a store is too slow to catch up with the writers.

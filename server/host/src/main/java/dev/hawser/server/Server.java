@@ -372,8 +372,15 @@ public final class Server {
                         || shutdown.hasBegun()
                         || !isDiskWorking()
                         || control.copy().fork() != null
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel, heap.room())
-                : new Heartbeats.Fitness(true, replicas.fitToLead(), takesProcesses, load, heapLevel, heap.room());
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel, heap.room(), 0)
+                : new Heartbeats.Fitness(
+                        true,
+                        replicas.fitToLead(),
+                        takesProcesses,
+                        load,
+                        heapLevel,
+                        heap.room(),
+                        replicas.loopDelayMicros());
     }
 
     private void watchDisk() {

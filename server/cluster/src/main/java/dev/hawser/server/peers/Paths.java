@@ -38,6 +38,8 @@ public final class Paths implements Mesh {
     private static final int STEADY_TICKS = 50;
     /** How long a replica must have kept up before it is handed a lead that is in good hands. */
     private static final int PROVEN_TICKS = 20;
+    /** Timers are late by about a millisecond on any machine. */
+    private static final int NOTICEABLE_DELAY_MICROS = 2_000;
 
     private final Silence silence;
     private final Mesh direct;
@@ -242,7 +244,7 @@ public final class Paths implements Mesh {
         return heard != null && heard.heartbeat().fitToLead().contains(group);
     }
 
-    /** Tells whether the server is steady, and has been fit to lead the group for a while. */
+    /** Tells whether the server is steady, and has for a while been fit to lead the group and not far busier than this one. */
     public boolean isProvenFor(int server, int group) {
         Heard heard = ifUp(server);
         Long fitSinceMicros =
@@ -250,6 +252,18 @@ public final class Paths implements Mesh {
         return fitSinceMicros != null
                 && monotonicMicros.getAsLong() - fitSinceMicros >= silence.microsOf(PROVEN_TICKS)
                 && isSteady(server);
+    }
+
+    /** Tells whether work waits far longer for a processor there than here. Such a server may keep up as a follower, and not as a leader. */
+    public boolean isFarBusier(int server) {
+        Heard heard = ifUp(server);
+        return heard != null && isFarBusier(heard.heartbeat());
+    }
+
+    private boolean isFarBusier(ToServer.Alive other) {
+        Heard own = ifUp(self());
+        return own != null
+                && other.loopDelayMicros() > 2L * own.heartbeat().loopDelayMicros() + NOTICEABLE_DELAY_MICROS;
     }
 
     /** Tells whether any gateway is up that is ready for processes, or has some. */
@@ -313,7 +327,9 @@ public final class Paths implements Mesh {
         Map<Integer, Long> fitBefore = before == null ? Map.of() : before.fitSinceMicrosByGroup();
         long newlyFitSince = now - startMicros < silence.microsOf(STEADY_TICKS) ? upSince : now;
         Map<Integer, Long> fitSince = new HashMap<>();
-        heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
+        if (!isFarBusier(heartbeat)) {
+            heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
+        }
         peer.heard = new Heard(heartbeat, upSince, fitSince);
         peer.silenceMicros.set(0);
     }

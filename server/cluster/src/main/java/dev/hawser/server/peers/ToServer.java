@@ -53,6 +53,7 @@ public sealed interface ToServer extends Message {
      * @param processes how many it serves
      * @param heap how much of its heap the data takes
      * @param era the era of its copy's version
+     * @param loopDelayMicros how long work has lately waited for the busiest of its replicas' loops
      */
     record Alive(
             long cluster,
@@ -64,7 +65,8 @@ public sealed interface ToServer extends Message {
             int load,
             Heap.Level heap,
             long era,
-            Room room)
+            Room room,
+            int loopDelayMicros)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -79,6 +81,7 @@ public sealed interface ToServer extends Message {
                     .writeEnum(heap)
                     .writeLong(era);
             room.write(out);
+            out.writeVarint(loopDelayMicros);
         }
     }
 
@@ -347,7 +350,8 @@ public sealed interface ToServer extends Message {
                         in.readInt(),
                         in.readEnum(Heap.Level.values()),
                         in.readLong(),
-                        Room.read(in));
+                        Room.read(in),
+                        in.readInt());
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

@@ -112,7 +112,8 @@ class PathsTest {
             nowMicros += Micros.ofMillis(200);
             paths.tickServers(Set.of(PEER));
             paths.onHeartbeat(
-                    PEER, new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
+                    PEER,
+                    new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS, 0));
         }
     }
 

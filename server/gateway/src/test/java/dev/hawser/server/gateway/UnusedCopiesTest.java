@@ -29,7 +29,8 @@ class UnusedCopiesTest {
     private void runWithHeap(Heap.Level level) {
         scene.paths.onHeartbeat(
                 scene.self(),
-                new ToServer.Alive(ScriptedCatalog.CLUSTER, 1, 1, false, List.of(), true, 0, level, 0, Room.BOUNDLESS));
+                new ToServer.Alive(
+                        ScriptedCatalog.CLUSTER, 1, 1, false, List.of(), true, 0, level, 0, Room.BOUNDLESS, 0));
         scene.runMillis(1_500);
     }
 }

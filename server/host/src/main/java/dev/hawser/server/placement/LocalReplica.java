@@ -28,6 +28,7 @@ final class LocalReplica {
     private final CompletableFuture<ReplicaSupervisor> supervisor = new CompletableFuture<>();
     private final Lateness toLead = new Lateness(IN_STEP_TICKS);
     private final Lateness toCount = new Lateness(ServerSettings.STALL_TICKS);
+    private final LoopDelay delay;
     private volatile @Nullable ReplicaStatus status;
     private volatile boolean inStep;
     private volatile boolean farBehind;
@@ -44,6 +45,7 @@ final class LocalReplica {
         this.loop = loop;
         self = control.self();
         meantToLead = group.preferredLeader() == self;
+        delay = new LoopDelay(control.paths().silence().tickMicros());
         loop.execute(() -> {
             GroupService service = services.create(group, loop);
             var rounds = new RoundTimer(service.machine(), loop, meters);
@@ -55,6 +57,7 @@ final class LocalReplica {
     }
 
     private void onStatus(ReplicaStatus latest) {
+        delay.onTick(loop.nowMicros());
         inStep = toLead.look(latest);
         toCount.look(latest);
         farBehind = latest.appliedIndex() < toCount.overdueIndex();
@@ -85,6 +88,10 @@ final class LocalReplica {
     @Nullable
     ReplicaStatus status() {
         return status;
+    }
+
+    int loopDelayMicros() {
+        return delay.micros();
     }
 
     /** Tells whether it knows that it is far behind. One that gets no entries may not know. */

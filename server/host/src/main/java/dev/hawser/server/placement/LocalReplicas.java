@@ -191,6 +191,14 @@ public final class LocalReplicas {
         return groupsWhere(LocalReplica::isFitToLead);
     }
 
+    /** Returns how long work has lately waited for the busiest of the replicas' loops. */
+    public int loopDelayMicros() {
+        return running.values().stream()
+                .mapToInt(LocalReplica::loopDelayMicros)
+                .max()
+                .orElse(0);
+    }
+
     private List<Integer> groupsWhere(Predicate<LocalReplica> test) {
         return stopping
                 ? List.of()

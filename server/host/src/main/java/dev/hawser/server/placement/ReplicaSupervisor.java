@@ -1,6 +1,7 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
@@ -34,6 +35,7 @@ final class ReplicaSupervisor {
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
     private static final int RECALLS_AT_ONCE = 16;
+    private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
 
     private final Control control;
     private final int group;
@@ -49,6 +51,7 @@ final class ReplicaSupervisor {
     private final SingleFlight settling = new SingleFlight();
     private final Set<Command> telling = new HashSet<>();
     private long nextHandOverMicros;
+    private long nextExplanationMicros = Long.MIN_VALUE;
     private long publishedAtMicros;
     private long cpuMicrosAtPublishing;
     private long outageId;
@@ -299,12 +302,29 @@ final class ReplicaSupervisor {
         int preferred = entry.preferredLeader();
         if (stopping) {
             handOver(
-                    welcome.isEmpty() ? fit : welcome,
+                    withTimeToSpare(welcome.isEmpty() ? fit : welcome),
                     control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));
         } else if (welcome.contains(preferred) && paths.isProvenFor(preferred, group)) {
             handOver(List.of(preferred), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
         } else if (!active.contains(control.self())) {
-            handOver(welcome, control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
+            handOver(withTimeToSpare(welcome), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
+        } else if (welcome.contains(preferred) && paths.isFarBusier(preferred)) {
+            explainWaitFor(preferred);
+        }
+    }
+
+    /** Leaves out the candidates that are short of processor time, unless all are. */
+    private List<Integer> withTimeToSpare(List<Integer> candidates) {
+        List<Integer> others = candidates.stream()
+                .filter(server -> !control.paths().isFarBusier(server))
+                .toList();
+        return others.isEmpty() ? candidates : others;
+    }
+
+    private void explainWaitFor(int server) {
+        if (loop.nowMicros() >= nextExplanationMicros) {
+            nextExplanationMicros = loop.nowMicros() + EXPLANATION_PERIOD_MICROS;
+            LOG.info("Server {} is short of processor time, so the lead of group {} stays here for now", server, group);
         }
     }
 

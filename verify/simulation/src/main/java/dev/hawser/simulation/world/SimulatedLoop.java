@@ -18,6 +18,7 @@ final class SimulatedLoop implements Loop {
     private final String name;
     private final Dice dice;
     private final RandomGenerator random;
+    private final int usualLagMicros;
     private int lagMicros;
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final Runnable wake = this::wake;
@@ -30,6 +31,7 @@ final class SimulatedLoop implements Loop {
         this.name = name;
         this.dice = dice;
         this.random = dice.fork().generator();
+        this.usualLagMicros = lagMicros;
         this.lagMicros = lagMicros;
     }
 
@@ -69,6 +71,10 @@ final class SimulatedLoop implements Loop {
 
     void slowDownTo(int micros) {
         lagMicros = Math.max(lagMicros, micros);
+    }
+
+    void regainPace() {
+        lagMicros = usualLagMicros;
     }
 
     void resume() {

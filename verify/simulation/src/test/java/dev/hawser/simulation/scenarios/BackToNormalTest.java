@@ -123,7 +123,6 @@ class BackToNormalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
     void aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls() {
         int first = calls.size();
         SimulatedServer added = story.cluster.addServer(true, false);
@@ -134,10 +133,50 @@ class BackToNormalTest {
 
         story.passMillis(40_000);
 
-        assertThat(calls.subList(first, calls.size()).stream()
-                        .filter(call -> call.outcome != null && !(call.outcome instanceof Outcome.Committed))
-                        .count())
-                .isZero();
+        assertThat(failuresSince(first)).isZero();
+    }
+
+    @Test
+    void aRestartedStoreGetsItsLeadBackOnlyOnceItHasProcessorTime() {
+        int first = calls.size();
+        SimulatedServer store = restartShortOfProcessorTime(6_000);
+
+        for (int second = 0; second < 12; second++) {
+            story.passMillis(1_000);
+            assertThat(story.leaderOf("share0")).isNotEqualTo(store);
+        }
+        store.process().stopStarving();
+        awaitStatus(ClusterStatus::settled);
+
+        assertThat(story.leaderOf("share0")).isEqualTo(store);
+        assertThat(failuresSince(first)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
+    void aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp() {
+        restartShortOfProcessorTime(40_000);
+        int first = calls.size();
+
+        story.passMillis(10_000);
+
+        assertNoStallSince(first);
+    }
+
+    private SimulatedServer restartShortOfProcessorTime(int lagMicros) {
+        SimulatedServer store = story.leaderOf("share0");
+        store.stop();
+        story.cluster.await(() -> !store.process().isAlive(), Micros.ofSeconds(20), () -> store + " stops");
+        store.start();
+        story.passMillis(200);
+        store.process().starve(lagMicros);
+        return store;
+    }
+
+    private long failuresSince(int firstCall) {
+        return calls.subList(firstCall, calls.size()).stream()
+                .filter(call -> call.outcome != null && !(call.outcome instanceof Outcome.Committed))
+                .count();
     }
 
     @Test

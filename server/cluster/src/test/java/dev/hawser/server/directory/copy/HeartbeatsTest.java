@@ -43,7 +43,7 @@ class HeartbeatsTest {
                 new DirectoryCopy(2, loop, loop, new DirectoryFile(disk)),
                 new Paths(mesh, loop::nowMicros, Silence.SHIPPED),
                 List.of(1, 2, 3),
-                () -> new Heartbeats.Fitness(true, List.of(), false, 0, Heap.Level.ROOMY, Room.BOUNDLESS));
+                () -> new Heartbeats.Fitness(true, List.of(), false, 0, Heap.Level.ROOMY, Room.BOUNDLESS, 0));
     }
 
     @AfterEach
@@ -75,7 +75,7 @@ class HeartbeatsTest {
         heartbeats.onAlive(
                 server,
                 new ToServer.Alive(
-                        cluster, version, 1, true, List.of(), false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS));
+                        cluster, version, 1, true, List.of(), false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS, 0));
         loop.passMillis(1_000);
     }
 
