@@ -18,11 +18,16 @@ The gaps between pauses used to double, and now stay at 26 s. A pause every 6.5 
 So only the process's own queue now pauses that often, from the 13th second of an overload on. It can afterwards refuse what a pause has let in, where a call that has reached a key's queue at the leader must be served.
 For the lines of hot keys, pausing sooner when refusals outnumber commits eightfold was tried too. It changed nothing: a line refuses a call only after it has lost and waited, so such callers were refused about as often as calls committed.
 
+The lines of hot keys and the gateways now also pause *briefly*, for half a second in every 6.5 s from the 13th on, and leave the first quarter of that out of the trend. That finds out callers who try again at once. In `HotKeyBacklogTest` their last refusal comes in the 4th second after the overload.
+Callers who wait 100 ms before each try were refused until the 10th, those who wait 300 ms until the 17th, and those who wait a second only in the first.
+No rule on arrivals can close that gap for nothing: callers who wait some time look just like an overload for that long into a pause, and a true overload queues up for all of it.
+
 **Cost.** In a lasting overload of a process's queue, calls wait up to 1.5 s longer once in 6.5 s, and not once in 26 s. About 700 calls of the slow seconds are refused in that test, where 500 were.
+The brief pauses give a true overload of hot keys or of a gateway half a second of queue once in 6.5 s. In `HotKeyBacklogTest` they raise its p99 by about 70 ms, to between 4.8 and 4.9 s.
 
 **Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` failed before, and `overload.test.ts` has it too.
-The test of that name in `HotKeyBacklogTest` is expected to fail.
+The test of that name in `HotKeyBacklogTest`, `WaitForecastTest.callersThatTryAgainAtOnceAreLetInWithinASlowSpell` and a test in `wait-forecast.test.ts` fail without the brief pauses. `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` is expected to fail.
 
-**Review.** A second person read the Java side of the fix and the expected failure, and found no fault. The stricter check of torture has its [verdict](../changed-tests.md).
+**Review.** A second person read the Java side of the fix and the expected failure, and found no fault. That was before the brief pauses. The stricter check of torture has its [verdict](../changed-tests.md).
 
-**For users.** After an overload of hot keys, or of a gateway by clients that do not hold back, callers that repeat each refused call can keep the refusals going for up to 26 s. The cluster works at full speed meanwhile.
+**For users.** After an overload of hot keys, or of a gateway by clients that do not hold back, callers that repeat each refused call can keep the refusals going: for up to 13 s if they do so at once, and for up to 26 s if they wait a moment. The cluster works at full speed meanwhile.

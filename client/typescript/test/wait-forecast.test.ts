@@ -19,3 +19,23 @@ test('a pause of the process is no overload, though a queue that grows for as lo
   expect(overloaded.predictedWaitMs(110, 1)).toBeGreaterThan(10_000);
   expect(paused.predictedWaitMs(110, 1)).toBe(0);
 });
+
+test('callers that try again at once are refused nothing from the first brief pause on', () => {
+  vi.useFakeTimers({ toFake: ['performance'] });
+  const callers = 20;
+  const forecast = new WaitForecast(callers);
+  let lastRefusalMs = 0;
+
+  // An overload is refused for 10 s. From then on, only refusals keep the work in hand growing.
+  for (let ms = 50; ms <= 20_000; ms += 50) {
+    vi.advanceTimersByTime(50);
+    forecast.advance(callers);
+    forecast.onServed();
+    if (ms > 10_000 && forecast.predictedWaitBehindMs(2_000) <= 10_000) continue;
+    forecast.onRefused();
+    lastRefusalMs = ms;
+  }
+
+  expect(lastRefusalMs).toBeGreaterThan(10_000);
+  expect(lastRefusalMs).toBeLessThan(13_500);
+});

@@ -44,6 +44,10 @@ export class WaitForecast {
     const nowMs = performance.now();
     const periods = Math.floor((nowMs - this.#period.startMs) / PERIOD_MS);
     if (periods > 0) this.#endPeriods(periods, inHand);
+    if (this.#pausesBriefly && nowMs - this.#period.startMs < PERIOD_MS / 4) {
+      // Those who have just been refused are coming back in, which is no growth.
+      this.#period = { ...this.#period, inHand, refused: 0 };
+    }
     this.#sinceGrowing = {
       ms: this.#growing.periods * PERIOD_MS + nowMs - this.#period.startMs,
       served: this.#growing.served + this.#period.served,
@@ -98,11 +102,24 @@ export class WaitForecast {
     return this.#growing.periods >= PERIODS_OF_A_TREND && !this.#pausesRefusals;
   }
 
-  /** It does so four times as often if that is cheap. A queue that serves nothing would learn nothing by it. */
   get #pausesRefusals(): boolean {
-    const { periods } = this.#growing;
+    return this.#pausesInFull || this.#pausesBriefly;
+  }
+
+  /** It does so four times as often if that is cheap. */
+  get #pausesInFull(): boolean {
     const periodsBetween = this.arePausesCheap ? PERIODS : 4 * PERIODS;
-    return periods >= 2 * PERIODS && periods % periodsBetween < PERIODS_OF_A_TREND && this.#mostServed > 0;
+    return this.#mayPause && this.#growing.periods % periodsBetween < PERIODS_OF_A_TREND;
+  }
+
+  /** One period is enough to find out the callers that try again at once. */
+  get #pausesBriefly(): boolean {
+    return this.#mayPause && this.#growing.periods % PERIODS === 0 && !this.#pausesInFull;
+  }
+
+  /** A queue that serves nothing would learn nothing by it. */
+  get #mayPause(): boolean {
+    return this.#growing.periods >= 2 * PERIODS && this.#mostServed > 0;
   }
 
   #excessOver(perMs: number): number {

@@ -15,6 +15,7 @@ package dev.hawser.kernel.runtime;
  *
  * <p>Callers that try again after a refusal then look like an overload that never ends. So now and then in a long
  * overload, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
+ * Where that is dear, brief pauses of one period come in between. They find out those callers that try again at once.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -77,6 +78,11 @@ public final class WaitForecast {
         long periods = (nowMicros - periodStartMicros) / periodMicros;
         if (periods > 0) {
             endPeriods(periods, inHand);
+        }
+        if (pausesBriefly() && nowMicros - periodStartMicros < periodMicros / 4) {
+            // Those who have just been refused are coming back in, which is no growth.
+            inHandAtStart = inHand;
+            refused = 0;
         }
         growingMicros = growingPeriods * periodMicros + nowMicros - periodStartMicros;
         servedWhileGrowing = servedInGrowingPeriods + served;
@@ -166,11 +172,21 @@ public final class WaitForecast {
         return growingPeriods >= PERIODS_OF_A_TREND && !pausesRefusals();
     }
 
-    /** A queue that serves nothing has nothing to learn from a pause. */
     private boolean pausesRefusals() {
-        return growingPeriods >= 2 * PERIODS
-                && growingPeriods % periodsBetweenPauses < PERIODS_OF_A_TREND
-                && mostServed > 0;
+        return pausesInFull() || pausesBriefly();
+    }
+
+    private boolean pausesInFull() {
+        return mayPause() && growingPeriods % periodsBetweenPauses < PERIODS_OF_A_TREND;
+    }
+
+    private boolean pausesBriefly() {
+        return mayPause() && growingPeriods % PERIODS == 0 && !pausesInFull();
+    }
+
+    /** A queue that serves nothing has nothing to learn from a pause. */
+    private boolean mayPause() {
+        return growingPeriods >= 2 * PERIODS && mostServed > 0;
     }
 
     private double capacityPerMicro() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue that can serve 10 calls in each step of 10 ms, whose callers have a deadline of 10 s. */
 class WaitForecastTest {
@@ -68,6 +70,22 @@ class WaitForecastTest {
 
         refused = 0;
         step(callers - waiting, 10);
+        assertThat(refused).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {14, 20, 29, 110})
+    void callersThatTryAgainAtOnceAreLetInWithinASlowSpell(int overloadSeconds) {
+        run(overloadSeconds, 20, 10);
+        int callers = 1_000;
+        for (int step = 0; step < 700; step++) {
+            step(Math.max(0, callers - waiting), 10);
+        }
+
+        refused = 0;
+        for (int step = 0; step < 200; step++) {
+            step(Math.max(0, callers - waiting), 10);
+        }
         assertThat(refused).isZero();
     }
 

@@ -146,15 +146,24 @@ class HotKeyBacklogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
     void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
+        assertNoRefusalsSoonAfterAnOverload(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
+    void norAreCallersThatTryAgainALittleLater() {
+        assertNoRefusalsSoonAfterAnOverload(300);
+    }
+
+    private void assertNoRefusalsSoonAfterAnOverload(long gapMillis) {
         story.cluster.network().setWeather(USUAL);
         offer(5);
         offer(10, 30);
         List<Outcome<?>> outcomes = new ArrayList<>();
         for (Writer writer : crowd.all) {
             for (int caller = 0; caller < 20; caller++) {
-                keepCalling(writer, "key" + dice.between(1, KEYS), outcomes);
+                keepCalling(writer, "key" + dice.between(1, KEYS), gapMillis, outcomes);
             }
         }
         story.passMillis(8_000);
@@ -225,11 +234,13 @@ class HotKeyBacklogTest {
         return calls;
     }
 
-    private void keepCalling(Writer writer, String key, List<Outcome<?>> outcomes) {
+    private void keepCalling(Writer writer, String key, long gapMillis, List<Outcome<?>> outcomes) {
         writer.client.when(
                 writer.client.hawser().runAsync(tx -> writer.rewrite(tx, "share0", key)), (outcome, failure) -> {
                     outcomes.add(outcome);
-                    writer.client.loop().schedule(1_000, () -> keepCalling(writer, key, outcomes));
+                    writer.client
+                            .loop()
+                            .schedule(Micros.ofMillis(gapMillis), () -> keepCalling(writer, key, gapMillis, outcomes));
                 });
     }
 
