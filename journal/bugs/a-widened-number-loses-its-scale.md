@@ -4,14 +4,14 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the clients, by reading.
 
-**How it showed.** A new program had widened an `int` to `BigDecimal`, and stored 5.00. An old one edited another field, or moved the record, and the new one then read 5, which is not equal to it.
+**How it showed.** A new program had widened an `int` to `BigDecimal`, and stored 5.00. An old one edited another field, or moved the record, and the new one then read 5, which is not equal to it. A second tester saw a `float` turn a stored 0.1 into 0.10000000149, and 1e300 into infinity.
 
 **Cause.** [A decimal that fits is read as a narrower number](widened-number-cannot-be-read.md), and that number was written back in its own form.
 
-**Fix.** The scale is a hidden part, like an unknown field. It travels with a record that was read, and an edit keeps it where the number is the same. A guard still compares the numbers alone.
+**Fix.** The scale is a hidden part, like an unknown field, and so is whatever a `float` or `double` rounds away. It travels with a record that was read, and an edit keeps it where the number is the same. A guard still compares the numbers alone.
 A number that is put alone, or is copied to another place, is the program's own value and has no scale. TypeScript reads such a value as a `Decimal`, which keeps it.
 
 **Cost.** A blind write reads its key if its snapshot shows a scale to keep. If the scale is stored after the snapshot, the blind write sets the number, as it would over any other.
-Rebuilding an element of a nested list or set that has a scale is refused, [as with an unknown field](rebuilt-element-loses-its-fields.md). Reading a nested collection of numbers walks it once more, which was not timed.
+Rebuilding an element of a nested list or set that has such a number is refused, [as with an unknown field](rebuilt-element-loses-its-fields.md). Reading a nested collection of numbers walks it once more, and reading a `float` or a whole `double` encodes it once. Neither was timed.
 
-**Test.** `VersionsTest.aWidenedNumberKeepsItsScaleUntilItIsChanged` and `alsoInAMoveABlindPutAndAnUpdateOfItsList`, which failed before the fix. `aGuardHoldsForAWidenedNumberWhateverItsScale` holds what must not change.
+**Test.** `VersionsTest.aWidenedNumberKeepsItsScaleUntilItIsChanged`, `alsoInAMoveABlindPutAndAnUpdateOfItsList` and `aNumberThatIsReadRoundedIsKeptUntilItIsChanged`, which failed before the fix. `aGuardHoldsForAWidenedNumberWhateverItsScale` holds what must not change.

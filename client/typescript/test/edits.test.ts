@@ -1,6 +1,7 @@
 import { describe, expect, test } from 'vitest';
 import type { SharedMap, Transaction } from '../src/index.js';
-import { encodeOver, encodeValue } from '../src/values/values.js';
+import { writeFields } from '../src/kernel/fields.js';
+import { decodeValue, encodeOver, encodeValue, recordOf } from '../src/values/values.js';
 import { useCluster } from './support/cluster.js';
 
 // An old program edits objects in which a newer one has stored a field that the old one does not know.
@@ -142,4 +143,16 @@ test('the time to check a list does not grow with the square of its length', () 
   encodeOver(parcels(1000).map(counted), encodeValue(parcels(0)));
 
   expect(looks).toBeLessThan(50 * 500);
+});
+
+// Kotlin reads a missing field as its default, so a stored null is another value.
+test('a copy of an element keeps the nulls that are stored in it', () => {
+  const record = (name: string, value: Uint8Array) => recordOf(writeFields(new Map([[name, value]])));
+  const listOf = (element: Uint8Array) => Uint8Array.of(0x07, element.length, ...element);
+  const stored = listOf(record('seal', record('note', encodeValue(null))));
+  const boxes = decodeValue(stored) as { seal: object }[];
+
+  const copies = boxes.map((box) => ({ seal: { ...box.seal }, kg: 2, owner: null }));
+
+  expect(decodeValue(encodeOver(copies, stored))).toEqual([{ seal: { note: null }, kg: 2 }]);
 });

@@ -120,6 +120,7 @@ export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
         'Copy the element with all its fields, name that field with null, or use overwrite. To drop it, do that in a put of its own.',
     );
   }
+  if (stored && !isRecord(value) && isEdit(value)) return encodeWithNulls(value, new Set(nullsIn(stored)));
   const fields = fieldsIn(stored);
   if (!fields || !isBuilt(value) || isAnotherChoice(value, fields)) return encodeValue(value);
   for (const [text, field] of Object.entries(value)) {
@@ -129,6 +130,32 @@ export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
   }
   return recordOf(writeFields(fields));
 }
+
+/** Lists the fields that are stored as null, at any depth, each by the names that lead to it. */
+function nullsIn(stored: Uint8Array, path = ''): string[] {
+  if (isCollection(stored)) return partsOf(stored).flatMap((part) => nullsIn(part, path));
+  return [...(fieldsIn(stored) ?? [])].flatMap(([name, field]) =>
+    field[0] === Tag.null ? [`${path}/${name}`] : nullsIn(field, `${path}/${name}`),
+  );
+}
+
+/** A built element may be a copy of any stored one. So where one of those has a null, the null that it names is stored too. */
+function encodeWithNulls(value: unknown, nulls: ReadonlySet<string>, path = ''): Uint8Array {
+  if (nulls.size === 0 || !isEdit(value)) return encodeValue(value);
+  if (!isRecord(value)) return writeValue(new Writer(), value, (part) => encodeWithNulls(part, nulls, path)).finish();
+  const fields: Fields = new Map();
+  for (const [text, field] of Object.entries(value)) {
+    const name = keyOfText(text);
+    if (!isNull(field) || (field === null && nulls.has(`${path}/${name}`)))
+      fields.set(name, encodeWithNulls(field, nulls, `${path}/${name}`));
+  }
+  return recordOf(writeFields(fields));
+}
+
+const isCollection = ([tag]: Uint8Array): boolean => tag === Tag.list || tag === Tag.set || tag === Tag.map;
+
+const partsOf = (collection: Uint8Array): Uint8Array[] =>
+  new Reader(collection.subarray(1)).all((part) => part.bytes());
 
 export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
 
@@ -141,8 +168,7 @@ function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Arra
     const lost = heirs.some(isBuilt) ? fieldWithoutHeir(heirs, choice) : undefined;
     if (lost !== undefined) return lost;
   }
-  const collections = stored.filter(([tag]) => tag === Tag.list || tag === Tag.set || tag === Tag.map);
-  const before = collections.flatMap((value) => new Reader(value.subarray(1)).all((part) => part.bytes()));
+  const before = stored.filter(isCollection).flatMap(partsOf);
   if (before.length === 0) return undefined;
   const dropped = groupBy(before, keyOfBytes);
   const added = successors

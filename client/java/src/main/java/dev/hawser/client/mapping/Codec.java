@@ -6,6 +6,7 @@ import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -37,7 +38,7 @@ interface Codec {
 
     /**
      * Returns whether decoding the stored value hides a part of it from the application, at any depth. Those parts are
-     * the fields and enum constants that only another version of the type has, and the scale of a number that it has widened.
+     * the fields and enum constants that only another version of the type has, and the exact form of its numbers and nulls.
      */
     default boolean hides(Slice stored) {
         return false;
@@ -104,6 +105,13 @@ interface Codec {
             // Writing over a value that cannot be read is the only way to repair it.
             return encodeNullable(value);
         }
+    }
+
+    /** Returns whether the value is just what the stored one is read as. Its {@code equals} may say so of a changed record too. */
+    @SuppressWarnings("ReferenceEquality") // A plain Kotlin object cannot always be encoded.
+    default boolean isReadFrom(@Nullable Object value, Slice stored) {
+        Object read = decodeNullable(stored);
+        return value == read || Arrays.equals(encodeOver(value, stored), encodeOver(read, stored));
     }
 
     private boolean canRead(Slice stored) {

@@ -28,6 +28,16 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
         return codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value));
     }
 
+    /** Returns the same for a value that edits a stored one. A stored null stays, as another version may have a default for the field. */
+    boolean omits(byte[] value, @Nullable Slice edited) {
+        return omits(value) && (edited == null || !Tag.NULL.marks(edited));
+    }
+
+    /** Returns whether the stored field has something that is lost unless it is kept on purpose. */
+    boolean hides(Slice stored) {
+        return codec.hides(stored) || (Tag.NULL.marks(stored) && omits(Values.NULL));
+    }
+
     /** Returns whether every object that this version writes has the field. */
     boolean isAlwaysStored() {
         return !property.nullable()
@@ -43,18 +53,16 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
 
     /** Returns whether the value, as an edit of the stored field, is encoded otherwise than alone. */
     boolean keepsPartOf(@Nullable Slice stored, @Nullable Object value) {
-        return stored != null
-                && hidesIn(stored)
-                && !Arrays.equals(codec.encodeOver(value, stored), codec.encodeNullable(value));
-    }
-
-    private boolean hidesIn(Slice stored) {
         try {
-            return codec.hides(stored);
+            if (stored == null || !hides(stored)) {
+                return false;
+            }
         } catch (MalformedException damaged) {
             // Writing over a value that cannot be read is the only way to repair it.
             return false;
         }
+        byte[] alone = codec.encodeNullable(value);
+        return omits(alone) != omits(alone, stored) || !Arrays.equals(codec.encodeOver(value, stored), alone);
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

@@ -1,10 +1,13 @@
 package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
+import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +38,41 @@ interface ContainerCodec extends Codec {
                         + "thing, remove the old element in one put, and add the new one in a second.");
             }
         }
+    }
+
+    /** Groups the elements or keys that this version knows by what they are read as. Several are read as one if they differ only in hidden parts. */
+    static Map<@Nullable Object, List<Slice>> byValue(Codec element, List<Slice> stored) {
+        Map<@Nullable Object, List<Slice>> groups = new HashMap<>();
+        for (Slice part : stored) {
+            if (element.knows(part)) {
+                groups.computeIfAbsent(element.decodeNullable(part), any -> new ArrayList<>())
+                        .add(part);
+            }
+        }
+        return groups;
+    }
+
+    /** Returns whether an element or key was read from none of the equal stored ones, and so brings its own hidden parts. */
+    static boolean wasReadElsewhere(Codec element, @Nullable Object item, List<Slice> equal) {
+        if (item == null || !ReadRecords.wasRead(item)) {
+            return false;
+        }
+        byte[] readFrom = ReadRecords.hiddenFrom(item);
+        return readFrom == null
+                ? equal.stream().allMatch(element::hides)
+                : equal.stream().noneMatch(part -> Values.same(part, Slice.of(Tag.RECORD.with(readFrom))));
+    }
+
+    /** Returns what the equal stored elements or keys become, in their order. Only a record with an {@code equals} of its own can change them. */
+    static List<byte[]> encodeOverEqual(Codec element, @Nullable Object item, List<Slice> equal) {
+        if (equal.stream().anyMatch(part -> element.isReadFrom(item, part))) {
+            return equal.stream().map(Values::copy).toList();
+        } else if (equal.size() > 1) {
+            throw new MappingException(
+                    "This edit of a nested set or map changes " + item + ", which stands for several "
+                            + "elements or keys that only a newer version can tell apart. Edit it with that version.");
+        }
+        return List.of(element.encodeOver(item, equal.get(0)));
     }
 
     private static boolean takeOne(Map<byte[], Integer> counts, byte[] part) {

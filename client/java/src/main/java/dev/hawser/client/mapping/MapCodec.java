@@ -1,18 +1,20 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Stores a map's entries in the order of their keys' bytes. An entry under an unknown enum constant is hidden, and kept. */
+/** Stores a map's entries in the order of their keys' bytes. An entry under an unknown enum constant is hidden, and kept. So are all but the first of the entries whose keys are read as equal. */
 record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     @Override
     public byte[] encode(Object value) {
@@ -29,7 +31,10 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
         List<Slice> parts = Values.toParts(Tag.MAP, value);
         for (int i = 0; i < parts.size(); i += 2) {
             if (keys.knows(parts.get(i))) {
-                entries.put(keys.decodeNullable(parts.get(i)), values.decodeNullable(parts.get(i + 1)));
+                Object key = keys.decodeNullable(parts.get(i));
+                if (!entries.containsKey(key)) {
+                    entries.put(key, values.decodeNullable(parts.get(i + 1)));
+                }
             }
         }
         return ReadOnly.map(entries);
@@ -79,21 +84,32 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
         if (value == null) {
             return Values.NULL;
         }
-        Map<@Nullable Object, @Nullable Object> wanted = new HashMap<>((Map<?, ?>) value);
-        Map<@Nullable Object, @Nullable Object> added = new HashMap<>(wanted);
-        NavigableMap<byte[], byte[]> pairs = Values.newPairs();
-        Values.toPairs(Tag.MAP, stored).forEach((storedKey, storedValue) -> {
-            if (!keys.knows(Slice.of(storedKey))) {
-                pairs.put(storedKey, storedValue);
+        NavigableMap<byte[], byte[]> before = Values.toPairs(Tag.MAP, stored);
+        Map<@Nullable Object, List<Slice>> dropped = ContainerCodec.byValue(
+                keys, before.keySet().stream().map(Slice::of).toList());
+        NavigableMap<byte[], byte[]> pairs = new TreeMap<>(before);
+        pairs.keySet().removeIf(key -> keys.knows(Slice.of(key)));
+        ((Map<?, ?>) value).forEach((key, item) -> {
+            List<Slice> equal = dropped.get(key);
+            if (equal == null || ContainerCodec.wasReadElsewhere(keys, key, equal)) {
+                pairs.put(keys.encodeNullable(key), values.encodeNullable(item));
                 return;
             }
-            Object key = keys.decodeNullable(Slice.of(storedKey));
-            if (wanted.containsKey(key)) {
-                pairs.put(storedKey, values.encodeOver(wanted.get(key), Slice.of(storedValue)));
-                added.remove(key);
+            dropped.remove(key);
+            List<byte[]> written = ContainerCodec.encodeOverEqual(keys, key, equal);
+            for (int i = 0; i < equal.size(); i++) {
+                byte[] old = Objects.requireNonNull(before.get(Values.copy(equal.get(i))));
+                pairs.put(written.get(i), i == 0 ? values.encodeOver(item, Slice.of(old)) : old);
             }
         });
-        added.forEach((key, item) -> pairs.put(keys.encodeNullable(key), values.encodeNullable(item)));
+        dropped.forEach((key, equal) -> {
+            if (equal.size() > 1) {
+                throw new MappingException(
+                        "This edit of a nested map removes the key " + key + ", which stands for several "
+                                + "keys that only a newer version can tell apart. Their other values would be lost unseen. Edit it "
+                                + "with that version, or use overwrite.");
+            }
+        });
         return Values.ofPairs(Tag.MAP, pairs);
     }
 }

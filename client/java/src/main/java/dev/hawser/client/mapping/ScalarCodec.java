@@ -30,18 +30,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The mapping of a type that has no parts.
  *
- * @param dropsScale whether it is a number that reads the decimals of a wider version, but cannot hold their scale
+ * @param isInexact tells which stored numbers it reads without their scale or their last digits, or is null if there are none
  */
 record ScalarCodec(
         Function<Object, byte[]> encoder,
         Function<Slice, ?> decoder,
         @Override @Nullable Object whenNull,
-        boolean dropsScale)
+        @Nullable Predicate<Slice> isInexact)
         implements Codec {
     private static final Map<Class<?>, ScalarCodec> BY_TYPE = table();
 
@@ -66,36 +67,50 @@ record ScalarCodec(
 
     @Override
     public boolean canHide() {
-        return dropsScale;
+        return isInexact != null;
     }
 
     @Override
     public boolean hides(Slice stored) {
-        return dropsScale
-                && Tag.DECIMAL.marks(stored)
-                && Values.toDecimal(stored).scale() != 0;
+        return Tag.NULL.marks(stored) ? whenNull != null : isInexact != null && isInexact.test(stored);
     }
 
     /** An update may give a narrower type than the field's, so the two numbers are compared by their bytes. */
     @Override
     public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
         byte[] fresh = encodeNullable(value);
-        return Arrays.equals(fresh, encode(decode(stored))) ? Values.copy(stored) : fresh;
+        return Arrays.equals(fresh, encodeNullable(decodeNullable(stored))) ? Values.copy(stored) : fresh;
     }
 
-    /** Returns a stored value with a null for each decimal in it, so that it hides only what is more than a scale. */
-    static Slice withoutDecimals(Slice value) {
+    /** Returns a stored value with a zero for each number and null in it, so that it hides only what is more than their form. */
+    static Slice withZeros(Slice value) {
         for (Tag tag : List.of(Tag.LIST, Tag.SET, Tag.MAP, Tag.RECORD)) {
             if (tag.marks(value)) {
                 List<byte[]> parts = new ArrayList<>();
                 for (Slice part : Values.toParts(tag, value)) {
                     boolean isName = tag == Tag.RECORD && parts.size() % 2 == 0;
-                    parts.add(Values.copy(isName ? part : withoutDecimals(part)));
+                    parts.add(Values.copy(isName ? part : withZeros(part)));
                 }
                 return Slice.of(Values.ofParts(tag, parts));
             }
         }
-        return Tag.DECIMAL.marks(value) ? Slice.of(Values.NULL) : value;
+        return isNumber(value) || Tag.NULL.marks(value) ? Slice.of(Values.ofLong(0)) : value;
+    }
+
+    private static boolean isNumber(Slice value) {
+        return Tag.INTEGER.marks(value) || Tag.FLOAT.marks(value) || Tag.DECIMAL.marks(value);
+    }
+
+    private static boolean hasScale(Slice value) {
+        return Tag.DECIMAL.marks(value) && Values.toDecimal(value).scale() != 0;
+    }
+
+    /** Returns whether a stored number is lost if what it is read as is written back. A whole decimal may become an integer. */
+    private static boolean differs(Slice stored, double read) {
+        Slice written = Slice.of(Values.ofDouble(read));
+        return Tag.DECIMAL.marks(stored) && Tag.INTEGER.marks(written)
+                ? !Values.toDecimal(stored).equals(Values.toDecimal(written))
+                : !Values.same(stored, written);
     }
 
     private static Map<Class<?>, ScalarCodec> table() {
@@ -109,8 +124,17 @@ record ScalarCodec(
                 .primitive(short.class, Short.class, (short) 0);
         table.whole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, Long::byteValue)
                 .primitive(byte.class, Byte.class, (byte) 0);
-        table.add(Double.class, Values::ofDouble, ScalarCodec::toDouble).primitive(double.class, Double.class, 0d);
-        table.add(Float.class, number -> Values.ofDouble(number.doubleValue()), value -> (float) toDouble(value))
+        table.add(
+                        Double.class,
+                        Values::ofDouble,
+                        ScalarCodec::toDouble,
+                        value -> isNumber(value) && !Tag.FLOAT.marks(value) && differs(value, toDouble(value)))
+                .primitive(double.class, Double.class, 0d);
+        table.add(
+                        Float.class,
+                        number -> Values.ofDouble(number.doubleValue()),
+                        value -> (float) toDouble(value),
+                        value -> isNumber(value) && differs(value, (float) toDouble(value)))
                 .primitive(float.class, Float.class, 0f);
         table.text(Character.class, ScalarCodec::onlyCharacter).primitive(char.class, Character.class, '\0');
         table.add(String.class, Values::ofString, Values::toString)
@@ -122,7 +146,8 @@ record ScalarCodec(
                 .add(
                         BigInteger.class,
                         number -> Values.ofDecimal(new BigDecimal(number)),
-                        value -> Values.toDecimal(value).toBigIntegerExact());
+                        value -> Values.toDecimal(value).toBigIntegerExact(),
+                        ScalarCodec::hasScale);
         table.text(LocalDate.class, LocalDate::parse)
                 .text(LocalTime.class, LocalTime::parse)
                 .text(LocalDateTime.class, LocalDateTime::parse)
@@ -163,8 +188,15 @@ record ScalarCodec(
 
     private record Table(Map<Class<?>, ScalarCodec> codecs) {
         <T> Table add(Class<T> type, Function<T, byte[]> encoder, Function<Slice, T> decoder) {
-            boolean dropsScale = Number.class.isAssignableFrom(type) && type != BigDecimal.class;
-            codecs.put(type, new ScalarCodec(value -> encoder.apply(type.cast(value)), decoder, null, dropsScale));
+            return add(type, encoder, decoder, null);
+        }
+
+        <T> Table add(
+                Class<T> type,
+                Function<T, byte[]> encoder,
+                Function<Slice, T> decoder,
+                @Nullable Predicate<Slice> isInexact) {
+            codecs.put(type, new ScalarCodec(value -> encoder.apply(type.cast(value)), decoder, null, isInexact));
             return this;
         }
 
@@ -193,13 +225,13 @@ record ScalarCodec(
                 }
                 return narrow.apply(number);
             };
-            codecs.put(type, new ScalarCodec(encoder, decoder, null, true));
+            codecs.put(type, new ScalarCodec(encoder, decoder, null, ScalarCodec::hasScale));
             return this;
         }
 
         <T> void primitive(Class<T> type, Class<T> box, T zero) {
             ScalarCodec boxed = Objects.requireNonNull(codecs.get(box));
-            codecs.put(type, new ScalarCodec(boxed.encoder(), boxed.decoder(), zero, boxed.dropsScale()));
+            codecs.put(type, new ScalarCodec(boxed.encoder(), boxed.decoder(), zero, boxed.isInexact()));
         }
     }
 }

@@ -7,9 +7,9 @@ import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -68,37 +68,22 @@ record SetCodec(Codec element) implements ContainerCodec {
         if (value == null) {
             return Values.NULL;
         }
-        Set<@Nullable Object> wanted = new HashSet<>((Set<?>) value);
-        Set<@Nullable Object> added = new HashSet<>(wanted);
-        Set<byte[]> storedParts = sorted(
-                Values.toParts(Tag.SET, stored).stream().map(Values::copy).toList());
-        wanted.removeIf(item -> item != null && ReadRecords.wasRead(item) && !isAmong(item, storedParts));
+        List<Slice> before = Values.toParts(Tag.SET, stored);
+        Map<@Nullable Object, List<Slice>> byValue = ContainerCodec.byValue(element, before);
         List<byte[]> parts = new ArrayList<>();
-        for (Slice part : Values.toParts(Tag.SET, stored)) {
-            if (!element.knows(part)) {
-                parts.add(Values.copy(part));
-                continue;
-            }
-            // Several stored elements are read as one if they differ only in hidden parts. All of them stay.
-            Object item = element.decodeNullable(part);
-            if (wanted.contains(item)) {
-                parts.add(Values.copy(part));
-                added.remove(item);
+        before.stream().filter(part -> !element.knows(part)).forEach(part -> parts.add(Values.copy(part)));
+        List<@Nullable Object> added = new ArrayList<>();
+        for (Object item : (Set<?>) value) {
+            List<Slice> equal = byValue.get(item);
+            if (equal == null || ContainerCodec.wasReadElsewhere(element, item, equal)) {
+                added.add(item);
+            } else {
+                parts.addAll(ContainerCodec.encodeOverEqual(element, item, equal));
             }
         }
         parts.addAll(element.encodeEach(added));
-        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.SET, stored), parts, added);
+        ContainerCodec.requireNoneRebuilt(element, before, parts, added);
         return Values.ofParts(Tag.SET, sorted(parts));
-    }
-
-    /** A record that was read here may yet be written differently, as when it gains a field of this version. */
-    private boolean isAmong(Object record, Set<byte[]> parts) {
-        byte[] readFrom = ReadRecords.hiddenFrom(record);
-        return readFrom != null
-                ? parts.contains(Tag.RECORD.with(readFrom))
-                : parts.stream()
-                        .map(Slice::of)
-                        .anyMatch(part -> !element.hides(part) && record.equals(element.decodeNullable(part)));
     }
 
     private static Set<byte[]> sorted(Collection<byte[]> parts) {

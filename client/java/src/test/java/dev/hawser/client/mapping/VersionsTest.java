@@ -8,6 +8,7 @@ import dev.hawser.Update;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -752,6 +753,118 @@ class VersionsTest {
         ObjectMapper.of(OldBill.class).update(bills, KEY, update);
 
         assertThat(bills.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
+    }
+
+    @Test
+    void aNumberThatIsReadRoundedIsKeptUntilItIsChanged() {
+        record Exact(int weight, double tilt, double far, long serial) {}
+        record Rough(int weight, float tilt, float far, double serial) {}
+        var stored = new Exact(1, 0.1, 1e300, Long.MAX_VALUE - 1);
+
+        assertThat(edited(stored, Rough.class, read -> read)).isEqualTo(stored);
+        assertThat(edited(stored, Rough.class, read -> new Rough(2, 0.5f, read.far(), read.serial())))
+                .isEqualTo(new Exact(2, 0.5, 1e300, Long.MAX_VALUE - 1));
+    }
+
+    /** To a version that gives a missing field a default, a null is another value. */
+    @Test
+    void aStoredNullIsKeptUntilItsFieldIsChanged() {
+        record Noted(@Nullable String note, int rank, int weight) {}
+        record Holder(Noted box) {}
+        ObjectMapper<Noted> mapper = ObjectMapper.of(Noted.class);
+        byte[] nulls = Fields.merge(Fields.of("note", Values.NULL), Fields.of("rank", Values.NULL));
+        byte[] object = Fields.merge(nulls, Fields.of("weight", Values.ofLong(1)));
+        byte[] holder = Fields.of("box", Tag.RECORD.with(object));
+        ShareWriter afterRead = shareWith(object);
+        ShareWriter blind = shareWith(object);
+        ShareWriter updated = shareWith(object);
+        ShareWriter guarded = shareWith(holder);
+
+        Noted read = Objects.requireNonNull(mapper.get(afterRead, KEY));
+        mapper.put(afterRead, KEY, new Noted(read.note(), read.rank(), 2));
+        mapper.put(blind, KEY, new Noted(null, 0, 2));
+        mapper.update(
+                updated,
+                KEY,
+                Update.set("note", null)
+                        .andSet("weight", 2)
+                        .onlyIf("note", null)
+                        .onlyIf("rank", 0));
+        ObjectMapper.of(Holder.class)
+                .update(guarded, KEY, Update.set("box", read).onlyIf("box", new Noted(null, 0, 1)));
+
+        assertThat(mapper.encode(read)).isEqualTo(object);
+        for (ShareWriter edited : List.of(afterRead, blind, updated)) {
+            assertThat(edited.peek(KEY)).isEqualTo(Fields.merge(nulls, Fields.of("weight", Values.ofLong(2))));
+        }
+        assertThat(updated.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
+        assertThat(guarded.toPart(1).guards()).allMatch(guard -> guard.holdsFor(holder));
+    }
+
+    record Quay(int weight, Map<NewStop, String> boxes) {}
+
+    record OldQuay(int weight, Map<OldStop, String> boxes) {}
+
+    private static final Quay QUAY =
+            new Quay(1, Map.of(new NewStop("Oslo", 1), "MSKU1", new NewStop("Oslo", 2), "TGHU2"));
+
+    @Test
+    void entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues() {
+        assertThat(edited(QUAY, OldQuay.class, quay -> quay)).isEqualTo(QUAY);
+        assertThat(edited(QUAY, OldQuay.class, quay -> new OldQuay(2, quay.boxes())))
+                .isEqualTo(new Quay(2, QUAY.boxes()));
+    }
+
+    @Test
+    void onlyTheOneThatIsShownCanBeChangedAndNoneRemoved() {
+        assertThat(edited(QUAY, OldQuay.class, quay -> {
+                            assertThat(quay.boxes()).containsValue("MSKU1");
+                            return new OldQuay(1, Map.of(new OldStop("Oslo"), "CMAU3"));
+                        })
+                        .boxes())
+                .isEqualTo(Map.of(new NewStop("Oslo", 1), "CMAU3", new NewStop("Oslo", 2), "TGHU2"));
+        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of())));
+    }
+
+    @Test
+    void aKeyOfANestedMapThatWasReadElsewhereBringsItsOwnUnknownFields() {
+        var source = new Quay(1, Map.of(new NewStop("Oslo", 3), "CMAU3"));
+        var target = new Quay(1, Map.of(new NewStop("Oslo", 4), "MSKU1"));
+        OldQuay read = ObjectMapper.of(OldQuay.class)
+                .decode(ObjectMapper.of(Quay.class).encode(source));
+
+        assertThat(edited(target, OldQuay.class, quay -> new OldQuay(1, read.boxes())))
+                .isEqualTo(source);
+    }
+
+    @Test
+    void anElementOrKeyThatIsEqualByItsIdAloneIsStillWritten() {
+        record Seal(String id, String state, @Nullable String sealer) {}
+        record OldSeal(String id, String state) {
+            @Override
+            public boolean equals(@Nullable Object other) {
+                return other instanceof OldSeal that && id.equals(that.id);
+            }
+
+            @Override
+            public int hashCode() {
+                return id.hashCode();
+            }
+        }
+        record Box(Set<Seal> seals, Map<Seal, Integer> checks) {}
+        record SealedBox(Set<OldSeal> seals, Map<OldSeal, Integer> checks) {}
+        var first = new Seal("s1", "intact", "Bob");
+        var stored = new Box(Set.of(first, new Seal("s2", "intact", null)), Map.of(first, 1));
+        var broken = new SealedBox(
+                Set.of(new OldSeal("s1", "broken"), new OldSeal("s2", "broken")),
+                Map.of(new OldSeal("s1", "broken"), 1));
+        var firstBroken = new Seal("s1", "broken", "Bob");
+        var alike = new Box(Set.of(first, new Seal("s1", "intact", "Eve")), Map.of());
+
+        assertThat(edited(stored, SealedBox.class, box -> broken))
+                .isEqualTo(new Box(Set.of(firstBroken, new Seal("s2", "broken", null)), Map.of(firstBroken, 1)));
+        assertRefused(() ->
+                edited(alike, SealedBox.class, box -> new SealedBox(Set.of(new OldSeal("s1", "broken")), Map.of())));
     }
 
     @Test

@@ -1,0 +1,16 @@
+# An old Java program gives one value to all the keys of a nested map that it reads as equal
+
+Reports: none. Harm: lost data. State: fixed.
+
+**Found by** a tester of the clients.
+
+**How it showed.** The keys of a nested map differed only in a new field, constant or choice. An old program moved the record or edited another field, and one container was then in two slots, and the other in none.
+
+**Cause.** The entries were read as one, and its value was written under each of their keys.
+
+**Fix.** The first such entry is shown, with its own key and value. The others are hidden and kept, and a change goes to the one that is shown. Removing the key is refused, as it would drop values unseen. A key that was read elsewhere brings its own unknown parts, as an element of a set does.
+TypeScript reads each key whole, as an object of its own, and has no such fault.
+
+**Cost.** An old program cannot remove such a key. It used to be shown the last value, and is now shown the first.
+
+**Test.** In `VersionsTest`: `entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues` and the two tests after it. All failed before the fix. The tester's cases no longer show it on a real server.
