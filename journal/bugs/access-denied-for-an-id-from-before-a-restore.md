@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** An identity has another number in each cluster. The gateway excused a foreign number only for an id that was born before the restored cluster's first time.
 
-**Fix.** Until a restore has finished, an id with another number gets *unknown*. After it, every such id gets *expired*, whatever its birth, since two restores of one backup have the same times. Nothing is fenced or looked up for it.
+**Fix.** Until a restore has finished, an id with another number gets *unknown*. After it, every such id gets *expired*, whatever its birth, since the times of two restored clusters can overlap. Nothing is fenced or looked up for it.
 
 **Cost.** A restored cluster answers *expired*, and not "access denied", to one who resolves the id of another identity.
 

@@ -452,6 +452,27 @@ class BackupTest {
     }
 
     @Test
+    void aRestoreSpreadsTheLargeSharesOverTheGroups() throws OutcomeUnknownException {
+        List<String> yards = IntStream.range(0, 8).mapToObj(i -> "yard/" + i).toList();
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            for (Share yard : hawser.create(yards)) {
+                hawser.run(tx -> yard.map("plans", byte[].class).put(tx, "all", new byte[50_000]));
+            }
+            hawser.create(IntStream.range(0, 300).mapToObj(i -> "call/" + i).toList());
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(4).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            Hawser hawser = restored.connect();
+            assertThat(yards)
+                    .map(yard -> hawser.locate(yard).group())
+                    .containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3, 4, 4);
+        }
+    }
+
+    @Test
     void aRestoreThatWasPausedWritesNothingOnceAnotherHasOpenedTheCluster() throws OutcomeUnknownException {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();

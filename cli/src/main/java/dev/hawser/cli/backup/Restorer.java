@@ -19,9 +19,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -34,6 +37,9 @@ public final class Restorer {
 
     /** The command and its gateway hold all of each share that is open. A larger share than this is filled alone. */
     private static final long BYTES_AT_ONCE = 8 << 20;
+
+    /** A smaller share weighs too little to be placed by its size. */
+    private static final long SMALL_SHARE_BYTES = 4 << 10;
 
     private static final int MOST_BLOCKS_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
@@ -108,6 +114,7 @@ public final class Restorer {
                 .mapToObj(i -> Provenance.restoringName(
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
+        createLargestFirst(hidden, sizes);
         Block block = file.nextBlock();
         for (int from = 0, to; from < hidden.size(); from = to) {
             to = endOfBatch(sizes, from);
@@ -118,6 +125,26 @@ public final class Restorer {
             }
             awaitInFlight(0);
             shares.forEach(Share::close);
+        }
+    }
+
+    /** The cluster evens out only the number of shares in each group. That evens out their data too if shares of one size come together. */
+    private void createLargestFirst(List<String> names, long[] sizes) {
+        Map<Long, List<Integer>> bySize = new TreeMap<>(Comparator.reverseOrder());
+        for (int share = 0; share < sizes.length; share++) {
+            if (sizes[share] >= SMALL_SHARE_BYTES) {
+                bySize.computeIfAbsent(Long.highestOneBit(sizes[share]), unused -> new ArrayList<>())
+                        .add(share);
+            }
+        }
+        for (List<Integer> alike : bySize.values()) {
+            // An earlier run may have filled them.
+            long[] theirSizes = alike.stream().mapToLong(share -> sizes[share]).toArray();
+            for (int from = 0, to; from < alike.size(); from = to) {
+                to = endOfBatch(theirSizes, from);
+                hawser.create(alike.subList(from, to).stream().map(names::get).toList())
+                        .forEach(Share::close);
+            }
         }
     }
 
