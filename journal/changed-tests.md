@@ -117,3 +117,4 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `OrderOfTimesTest.norIfTheEarlierCommitIsResolvedOnAThirdSide` | This former expected failure awaits the `resolve` until its deadline, and not for 5 s, since [it now ends unknown](bugs/views-against-real-time.md). It loses only the writer's votes at the third store, so that a second story can read there. The demand is the same, and it still fails without the fix. | Not yet checked. |
 | `LargeTransactionTest`, again | Its servers have a fixed heap of 1 GB, claimed at the start as `hawser server` does, and not one that grows to 8 GB. Growing [can stop a server's threads](busy-replicas.md#a-heap-that-grows) for a second and more, after which an election is right. The workload, the limits and the demand of no election are the same. | Not checked yet. |
 | `VersionsTest.twoUnknownConstantsCanBeSwapped`, an expected failure | A swap alone [is now refused](bugs/an-edit-loses-an-unknown-constant.md), which a new test demands. The expected failure now swaps in an edit that also changes something else. | Not yet checked by a second person. |
+| `IdsBesideALostGroupTest.lookingForACommitWithoutTheDirectory…DoesNotShutTheId` | It now takes group 1 away as well as the directory. With the directory alone it demanded the *unknown* that [was the bug](bugs/resolve-needs-the-directory.md), against the expected failure beside it. Its demands are the same. | Not yet checked. |

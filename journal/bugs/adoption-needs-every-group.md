@@ -1,6 +1,6 @@
 # A commit under another process's id is refused while any group is down
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester who checked the promises.
 
@@ -8,12 +8,15 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** Of all the transactions under one id, at most one may write, so the worker must first [adopt](../adopting-ids.md) it in every group.
 
-**Why it is not fixed.** The process that made the id may have committed under it in the lost group, and such a commit tells no other group. The worker and all that it can reach then hold the same bytes as if the id were unused.
-To commit in the one case is to commit in the other, and the work would be done twice. So nothing that the adopter alone does can help.
+**Fix.** The directory is no longer among those. [Group 1 stands in for it](resolve-needs-the-directory.md), as it does for a `resolve`, at the same cost and with the same exceptions.
 
-**What is left to try.** Every use of an id that may be handed on, the maker's too, could first claim it somewhere else. A home group for each id only moves the fault, as the maker's own commits then fail while that group is down.
-A claim on a majority of all stores would outlast the loss of a group in a large cluster. It needs a replicated record of its own, which survives lost disks and changes of members, and one more round for every such commit. We have not built that.
+**Why no fix is possible for a data group.** Take two promises as given. At most one transaction writes under an id. And a call commits if a gateway and a majority of each of its own groups run and are connected, whichever other servers are lost.
+Let X and Y be disjoint sets of servers, each with a gateway and the majority of one group, and lose all messages between them. The id's maker uses it on X, and the worker uses it on Y.
+To each side this is just like the loss of the other, with the id unused there. So by the second promise both commit, against the first. Choosing a side beforehand does not help, since the maker hands the id on without telling the cluster.
 
-**Test.** `IdsBesideALostGroupTest.anotherProcessCommitsUnderTheId` is expected to fail.
+So any protocol must refuse one of the two, although its shares are healthy. We refuse the worker, which leaves the maker's commits free of other groups. A home group for each id, or a claim on a majority of all stores, would only choose another loser:
+the maker's own commits would then fail while that group, or half of the stores, are away. The refusal is safe, as nothing is written. Like any call it spends the id, so `resolve` then says *nothing written*, and the work needs a new id.
 
-**For users.** While any group is down, a transaction under an id that another connection has made is refused, even if all its shares are healthy.
+**Test.** In `IdsBesideALostGroupTest`, `anotherProcessCommitsUnderTheIdWhileOnlyTheDirectoryIsDown` failed before the fix, and `butNotIfTheMinterHas` guards it. `anotherProcessCommitsUnderTheId` is expected to fail.
+
+**For users.** While a data group is down, a transaction under an id that another connection has made is refused even if all its shares are healthy, since that group may have committed under the id.

@@ -11,14 +11,22 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Fix.** While the directory keeps an id waiting, the gateway asks the groups that it knows of whether they have the commit. That fences nothing, and only a commit is an answer. A leader gives it after a batch of its log, as it does for a fence.
 A commit in a healthy group was already found while another data group was down.
 
-**What is left.** An id that no reachable group has committed stays unknown while any group is down. If that is a data group, unknown is the truth: an id does not say which shares its work used, so it may have committed there.
-If it is the directory, the gateway cannot rule out a group that has been added without its knowledge, and *nothing written* could be a wrong answer.
-That part has a fix left to try. A new group could enter itself in group 1's log before it serves, and group 1's fence could then tell the number of groups. The refusals of a cluster that is being restored also rest on the directory's fence, and would have to move too.
+Group 1's fence now also stands in for the directory's. Before the directory adds groups, it has group 1 log how many there may be, and takes over the fences that group 1 has by then. Each answer to a fence names that number, and a gateway that knows of so many groups goes on without the directory.
+A fence that comes first in group 1's log thus binds the new groups, and one that comes later makes the gateway ask them. The gateway's copy must also show that no restore can begin any more, which it does from the first share on.
 
-**Cost.** A new message between servers, `FindCommit`. Each gateway thread asks about 128 ids a tick at most, and only once the directory has been slow.
+**What cannot be fixed.** While a data group is down, an id that no other group has committed stays unknown. An id does not say which shares its work uses. The group may be merely cut off, with a gateway and the id's maker, who must then be able to commit there.
+No message passes, so the resolver's side is the same whether or not that happens, and either final answer is wrong in one of the two runs.
 
-**Test.** `IdsBesideALostGroupTest.aCommitInAHealthyGroupResolves`, which failed before the fix with the directory down. `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` is expected to fail.
+**What is left to try.** The directory is still needed in a cluster that has never had a share, and in two more cases in which the gateway cannot rule out an unknown group.
+One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number.
+The directory could tell group 1 the true number afresh. It would first have to rule out every growth that group 1 has already answered for. We have not built that.
 
-**For users.** While any group is down, even the directory, `resolve` says unknown for an id that has not committed in a group that is up.
+**Cost.** Groups can be added only while group 1 has a leader, and that takes one repeat longer. A `resolve` without the directory begins after 0.2 s, and shuts the id as any other does.
+`FindCommit` between servers is new, `AskFenced` and `Fenced` have one more number, as has a group's checkpoint, and the logs of groups and of the directory each have a new command. Each gateway thread asks about 128 ids a tick at most, and only once the directory has been slow.
 
-**Review.** A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
+**Test.** In `IdsBesideALostGroupTest`, `aCommitInAHealthyGroupResolves` and `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` failed before their fixes. `andStaysShutInAGroupThatIsAddedLater` fails if the directory does not ask group 1.
+`ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
+
+**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed or group 1 has ever been forced.
+
+**Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.

@@ -130,6 +130,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public boolean isPastRestoring() {
+        Directory directory = control.copy().latest();
+        return directory != null && directory.provenance().phase() == Provenance.Phase.SERVING && !directory.mayBeRestored();
+    }
+
+    @Override
     public boolean mayLackFenceOf(TxId id, int group) {
         long bornAfter = Objects.requireNonNull(control.copy().latest())
                 .layout()

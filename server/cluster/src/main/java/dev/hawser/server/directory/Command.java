@@ -246,6 +246,19 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Takes over group 1's fences, as they were when that had logged that the cluster may grow to so many groups. */
+    record RecallFences(long birth, int groups) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return new Fence(birth).applyTo(state);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(58).writeVarint(birth).writeVarint(groups);
+        }
+    }
+
     /** Adds groups until that many hold shares. */
     record GrowTo(int groups) implements Command {
         @Override
@@ -367,7 +380,7 @@ public sealed interface Command extends Message {
                 return state;
             }
             Refusal.unless(
-                    directory.shares().highestId() == 0 && before.backup() == 0,
+                    directory.mayBeRestored(),
                     "this cluster already has shares, or has been restored; make a new one with 'hawser init --for-restore'");
             // It may have said that an id wrote nothing, and the backup may hold that id's commit.
             Refusal.unless(
@@ -669,6 +682,7 @@ public sealed interface Command extends Message {
             case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt(), in.readInt());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());
+            case 58 -> new RecallFences(in.readVarint(), in.readInt());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);

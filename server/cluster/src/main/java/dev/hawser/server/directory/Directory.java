@@ -75,6 +75,11 @@ public record Directory(
                 : new Directory(cluster, secret, placement, history.next(), next, layout, shares);
     }
 
+    /** Tells whether it has never had a share or a restore. */
+    public boolean mayBeRestored() {
+        return shares().highestId() == 0 && provenance().backup() == 0;
+    }
+
     Directory with(Layout next) {
         return next.equals(layout)
                 ? this

@@ -33,11 +33,12 @@ public sealed interface ToLane extends Message {
      * Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0.
      *
      * @param commitGroups all that voted on that attempt, if it spanned groups, and else none
+     * @param mostGroups from group 1: a group with a higher number, unless the cluster was founded with it, will take the id only with the vote of group 1
      */
-    record Fenced(Question question, int group, Finding finding, long time, int attempt, List<Integer> commitGroups)
+    record Fenced(Question question, int group, Finding finding, long time, int attempt, List<Integer> commitGroups, int mostGroups)
             implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
-            this(Question.about(id), group, finding, time, attempt, List.of());
+            this(Question.about(id), group, finding, time, attempt, List.of(), 0);
         }
 
         @Override
@@ -47,7 +48,7 @@ public sealed interface ToLane extends Message {
                     .writeEnum(finding)
                     .writeVarint(time)
                     .writeVarint(attempt)
-                    .writeInts(commitGroups);
+                    .writeInts(commitGroups).writeVarint(mostGroups);
         }
     }
 
@@ -168,7 +169,7 @@ public sealed interface ToLane extends Message {
                         in.readEnum(Finding.values()),
                         in.readVarint(),
                         in.readInt(),
-                        in.readList(ByteReader::readInt));
+                        in.readList(ByteReader::readInt), in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));

@@ -40,7 +40,7 @@ public final class Findings {
     /**
      * Starts with no findings.
      *
-     * @param groupCount how many groups there were when the directory fenced the id. A later group takes so old an id only with the {@link #WITNESS}.
+     * @param groupCount how many groups there were when the directory, or in its place the witness, fenced the id. A later group takes so old an id only with the {@link #WITNESS}.
      * @param predatesCluster whether the id is from before a restore. A backup holds the effects of commits, but no outcomes.
      */
     public Findings(int groupCount, boolean predatesCluster) {

@@ -9,10 +9,14 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.kernel.wire.ToProcess.Resolved;
+import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.Finding;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResolveTest {
     private final Scene scene = new Scene();
@@ -67,6 +71,30 @@ class ResolveTest {
         scene.second.tell(new ToLane.Fenced(afterLeap, 2, Finding.COMMITTED, afterLeap.birth(), 1));
 
         assertThat(process.takeOne(Resolved.class).resolution()).isEqualTo(Resolution.COMMITTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true, 1", "3, true, 0", "2, false, 0"})
+    void groupOneStandsInForTheDirectoryUnlessAGroupOrARestoreMayBeUnknown(int mostGroups, boolean pastRestoring, int answers) {
+        scene.catalog.answersFences = false;
+        scene.catalog.pastRestoring = pastRestoring;
+        resolve();
+        scene.runMillis(300);
+
+        scene.first.tell(new ToLane.Fenced(Question.about(id), 1, Finding.NOTHING, 0, 0, List.of(), mostGroups));
+        assertThat(process.take(Resolved.class)).isEmpty();
+        find(scene.second, Finding.NOTHING);
+
+        assertThat(process.take(Resolved.class)).hasSize(answers);
+    }
+
+    @Test
+    void aBirthFromTheFutureIsNotFencedWithoutTheDirectory() {
+        scene.catalog.answersFences = false;
+        process.say(new ToGateway.Resolve(1, new TxId(id.owner(), id.origin(), id.birth() + Micros.ofSeconds(60))));
+        scene.runMillis(300);
+
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
     }
 
     private void resolve() {

@@ -27,6 +27,8 @@ final class ScriptedCatalog implements Catalog {
 
     long startTime;
     boolean awaitsRestore;
+    boolean pastRestoring = true;
+    boolean answersFences = true;
     final List<Integer> deleted = new ArrayList<>();
 
     ScriptedCatalog(int groupCount) {
@@ -73,6 +75,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public boolean awaitsRestore() {
         return awaitsRestore;
+    }
+
+    @Override
+    public boolean isPastRestoring() {
+        return pastRestoring;
     }
 
     @Override
@@ -203,7 +210,9 @@ final class ScriptedCatalog implements Catalog {
 
     @Override
     public void fence(TxId id, Loop loop, Answer<Integer> answer) {
-        answer.on(loop).accept(groupsAtFence);
+        if (answersFences) {
+answer.on(loop).accept(groupsAtFence);
+}
     }
 
     @Override

@@ -70,9 +70,9 @@ class TimeRoundsTest {
         process.say(new ToGateway.Resolve(2, beyond));
 
         scene.first.tell(
-                new ToLane.Fenced(Question.about(within), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 2)));
+                new ToLane.Fenced(Question.about(within), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 2), 0));
         scene.first.tell(
-                new ToLane.Fenced(Question.about(beyond), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 9)));
+                new ToLane.Fenced(Question.about(beyond), 1, ToLane.Finding.COMMITTED, time, 1, List.of(1, 9), 0));
         scene.runMillis(1_500);
 
         assertThat(process.take(ToProcess.Resolved.class)).singleElement().matches(answer -> answer.request() == 1);

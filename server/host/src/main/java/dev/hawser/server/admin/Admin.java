@@ -157,11 +157,11 @@ public final class Admin {
                     Problem.Code.INVALID,
                     "servers %s have no room for that many replicas; raise their 'memory', or add stores"
                             .formatted(tooSmall)));
-        } else if (directory.history().forces() > 0 && control.paths().leaderOf(Findings.WITNESS) == null) {
+        } else if (control.paths().group(Findings.WITNESS).seemsLost()) {
             command = new Command.Refuse(
                     new Problem(
                             Problem.Code.INVALID,
-                            "the directory has been forced, so groups can be added only while group 1 has a leader; see 'hawser status'"));
+                            "groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
     }

@@ -1,14 +1,20 @@
 package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,19 +40,81 @@ class IdsBesideALostGroupTest {
     }
 
     @Test
-    void lookingForACommitWithoutTheDirectoryDoesNotShutTheId() {
+    void lookingForACommitWithoutTheDirectoryAndGroupOneDoesNotShutTheId() {
         lose(Directory.GROUP);
+        lose(1);
         assertThat(resolve()).isInstanceOf(Resolution.Unknown.class);
 
         assertThat(run(minter)).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/resolve-needs-the-directory.md", withExceptions = AssertionError.class)
     void anUnusedIdResolvesWhileOnlyTheDirectoryIsDown() {
         lose(Directory.GROUP);
 
         assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+        assertThat(run(minter)).isNotInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void andStaysShutInAGroupThatIsAddedLater() {
+        Runnable mend = lose(Directory.GROUP);
+        assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+        // The gateway gives up on the directory's fence meanwhile.
+        story.passMillis(10_000);
+        mend.run();
+        story.passMillis(3_000);
+        awaitEnd(grow());
+        story.passMillis(3_000);
+        awaitEnd(other.hawser().adminAsync("move", Json.write(Order.forMove(HEALTHY, 4))));
+        story.passMillis(2_000);
+        assertThat(story.gateway().catalog().share(HEALTHY)).hasFieldOrPropertyWithValue("group", 4);
+
+        assertThat(run(minter)).isNotInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void itAlsoResolvesIfGroupsHaveBeenAddedBefore() {
+        awaitEnd(grow());
+        story.passMillis(3_000);
+        lose(Directory.GROUP);
+
+        assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/resolve-needs-the-directory.md", withExceptions = AssertionError.class)
+    void andIfTheDirectoryWasLostWhileItAddedOne() {
+        assertThat(resolveAfterALossInAGrowth()).isInstanceOf(Resolution.NothingWritten.class);
+    }
+
+    /** For all that the gateway knows, the directory has added the group, and the id has committed there. */
+    @Test
+    void untilThatCanBeKnownTheAnswerIsUnknown() {
+        assertThat(resolveAfterALossInAGrowth()).isInstanceOf(Resolution.Unknown.class);
+    }
+
+    @Test
+    void noGroupIsAddedWhileGroupOneIsDown() {
+        lose(1);
+
+        assertThatThrownBy(() -> awaitEnd(grow())).hasStackTraceContaining("only while group 1 has a leader");
+    }
+
+    @Test
+    void anotherProcessCommitsUnderTheIdWhileOnlyTheDirectoryIsDown() {
+        lose(Directory.GROUP);
+
+        assertThat(run(other)).isInstanceOf(Outcome.Committed.class);
+        assertThat(run(minter)).isNotInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void butNotIfTheMinterHas() {
+        lose(Directory.GROUP);
+        assertThat(run(minter)).isInstanceOf(Outcome.Committed.class);
+
+        assertThat(run(other)).isInstanceOf(Outcome.Refused.class);
     }
 
     @Test
@@ -57,9 +125,22 @@ class IdsBesideALostGroupTest {
         assertThat(run(other)).isInstanceOf(Outcome.Committed.class);
     }
 
-    private void lose(int group) {
-        story.cluster.silenceGroup(group);
+    private Runnable lose(int group) {
+        Runnable mend = story.cluster.silenceGroup(group);
         story.passMillis(3_000);
+        return mend;
+    }
+
+    private CompletableFuture<String> grow() {
+        return other.hawser().adminAsync("grow", Json.write(Order.forGroups(4)));
+    }
+
+    private Resolution resolveAfterALossInAGrowth() {
+        List<Runnable> asked = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.AskFenced);
+        var unused = grow();
+        story.cluster.await(() -> !asked.isEmpty(), Micros.ofSeconds(1), () -> "group 1 is told of the growth");
+        lose(Directory.GROUP);
+        return resolve();
     }
 
     private Outcome<?> run(SimulatedClient client) {

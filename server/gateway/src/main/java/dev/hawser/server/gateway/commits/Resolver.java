@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * unknown at once. They all share a round of the directory, and as many as fit easily in a batch are then pursued together,
  * so a pile takes a few rounds however slow those are, and the groups keep room for the commits that follow it.
  *
- * <p>A commit is final without any fence. So while the directory keeps an id waiting, the groups are asked whether they have one.
+ * <p>A commit is final without any fence. So while the directory keeps an id waiting, the groups are asked whether they have one. And the
+ * {@link Findings#WITNESS} is asked for its fence, which stands in for the directory's if it rules out a group that this server has not heard of.
  *
  * <p>An adoption goes the same way, but its fences let the adopter's attempts through. It succeeds where a resolution
  * would say <em>nothing written</em>.
@@ -57,7 +58,7 @@ public final class Resolver {
     /** Those that wait for the directory, in the order in which the groups were last asked about them. */
     private final Set<Inquiry> atDirectory = new LinkedHashSet<>();
 
-    /** Those that the directory has fenced, and that wait to be pursued. */
+    /** Those whose groups have been counted, and that wait to be pursued. */
     private final Deque<Inquiry> waiting = new ArrayDeque<>();
 
     private final Set<Inquiry> pursued = new LinkedHashSet<>();
@@ -93,7 +94,7 @@ public final class Resolver {
             catalog.fence(
                     question.id(),
                     routes.loop(),
-                    Answer.of(inquiry::onFencedInDirectory, inquiry::onRefusedByDirectory));
+                    Answer.of(inquiry::onGroupsCounted, inquiry::onRefusedByDirectory));
         }
     }
 
@@ -118,7 +119,7 @@ public final class Resolver {
                 routes.silence().repeatMicros() * pursued.size() / MAX_REPEATS_PER_PERIOD);
         List.copyOf(pursued).forEach(inquiry -> inquiry.tick(repeatMicros));
         long nowMicros = routes.loop().nowMicros();
-        findCommits(nowMicros);
+        askWithoutDirectory(nowMicros);
         while (!waiting.isEmpty()
                 && nowMicros - waiting.element().startedAtMicros
                         >= routes.silence().patienceMicros()) {
@@ -126,7 +127,7 @@ public final class Resolver {
         }
     }
 
-    private void findCommits(long nowMicros) {
+    private void askWithoutDirectory(long nowMicros) {
         List<Inquiry> due = atDirectory.stream()
                 .limit(MAX_SOUGHT_PER_TICK)
                 .filter(inquiry ->
@@ -135,7 +136,7 @@ public final class Resolver {
         for (Inquiry inquiry : due) {
             atDirectory.remove(inquiry);
             atDirectory.add(inquiry);
-            inquiry.findCommit();
+            inquiry.askWithoutDirectory();
         }
     }
 
@@ -168,11 +169,20 @@ public final class Resolver {
             askedAtMicros = routes.loop().nowMicros();
         }
 
-        void findCommit() {
+        void askWithoutDirectory() {
             askedAtMicros = routes.loop().nowMicros();
             for (int group = 1; group <= catalog.groupCount(); group++) {
-                routes.send(group, new ToGroup.FindCommit(routes.lane(), question));
+                if (group == Findings.WITNESS && mayDoWithoutDirectory()) {
+                    routes.send(group, new ToGroup.Fence(routes.lane(), question, isWide));
+                } else {
+                    routes.send(group, new ToGroup.FindCommit(routes.lane(), question));
+                }
             }
+        }
+
+        /** A restore could bring the id's commit. And a birth from the future would shut honest ids out of every later group. */
+        private boolean mayDoWithoutDirectory() {
+            return catalog.isPastRestoring() && id.birth() <= routes.clock().now();
         }
 
         void onRefusedByDirectory(Problem problem) {
@@ -181,7 +191,7 @@ public final class Resolver {
             }
         }
 
-        void onFencedInDirectory(int groupCount) {
+        void onGroupsCounted(int groupCount) {
             if (!atDirectory.remove(this)) {
                 return;
             }
@@ -208,6 +218,10 @@ public final class Resolver {
                 findings = new Findings(fenced.group(), false);
                 startedAtMicros = routes.loop().nowMicros();
                 pursued.add(this);
+            } else if (fenced.group() == Findings.WITNESS
+                    && fenced.mostGroups() <= catalog.groupCount()
+                    && mayDoWithoutDirectory()) {
+                onGroupsCounted(catalog.groupCount());
             }
             if (!pursued.contains(this) || !Objects.requireNonNull(findings).add(fenced)) {
                 return;

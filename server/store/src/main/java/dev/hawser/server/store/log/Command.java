@@ -100,6 +100,14 @@ public sealed interface Command {
         }
     }
 
+    /** Notes, in group 1, that the directory may add groups until there are so many. */
+    record ExpectGroups(int groups) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(72).writeVarint(groups);
+        }
+    }
+
     /** Lets only an adopter's attempts of the id pass from now on, unless the id is spoken for. */
     record Adopt(TxId id, long adopter) implements Command {
         @Override
@@ -268,6 +276,7 @@ public sealed interface Command {
             case 40 -> new BeginEra(in.readLong(), in.readInt());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             case 71 -> new WideFence(in.readInt(), in.readVarint());
+            case 72 -> new ExpectGroups(in.readInt());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -134,6 +134,8 @@ public final class Applier {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.WideFence fence) {
             state.ledger.recordWideFence(fence.owner(), fence.birth());
+        } else if (command instanceof Command.ExpectGroups expect) {
+            state.expectedGroups = Math.max(state.expectedGroups, expect.groups());
         } else if (command instanceof Command.Adopt adopt) {
             state.ledger.recordAdoption(adopt.id(), adopt.adopter());
         } else if (command instanceof Command.Delete delete) {

@@ -57,7 +57,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.deletionVersion)
                 .writeVarint(state.moves.checkedTerm)
                 .writeVarint(state.eraTerm)
-                .writeVarint(state.forcedTerm);
+                .writeVarint(state.forcedTerm).writeVarint(state.expectedGroups);
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);
@@ -103,6 +103,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.moves.checkedTerm = in.readInt();
                 state.eraTerm = in.readInt();
                 state.forcedTerm = in.readInt();
+                state.expectedGroups = in.readInt();
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);
                 state.ages.load(in);

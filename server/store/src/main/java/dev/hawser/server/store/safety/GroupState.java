@@ -52,6 +52,9 @@ public final class GroupState {
     /** The term of the first era after the last force, or 0. Only a force skips so many terms between two eras. */
     int forcedTerm;
 
+    /** Group 1 hears of each growth before it takes place. This is the highest number of groups that it has heard of, or 0. */
+    int expectedGroups;
+
     /** No part of the state: how much this replica has freed by dropping shares. */
     long droppedBytes;
 
@@ -208,6 +211,11 @@ public final class GroupState {
         return ledger.voteOn(attempt);
     }
 
+    /** See {@link ToLane.Fenced}. A force may have taken the news of a growth. */
+    private int mostGroups() {
+        return forcedTerm == 0 ? expectedGroups : Integer.MAX_VALUE;
+    }
+
     /** Tells what became of an id, which must have been fenced: for the question's adopter, or without one, for good. */
     public ToLane.Fenced findingOn(Question question, int group) {
         if (question.attempt() != null) {
@@ -227,7 +235,7 @@ public final class GroupState {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
         return new ToLane.Fenced(
-                question, group, finding, time, ledger.committedAttemptOf(id), ledger.commitGroupsOf(id));
+                question, group, finding, time, ledger.committedAttemptOf(id), ledger.commitGroupsOf(id), mostGroups());
     }
 
     /** A client that breaks the rules for ids can have other work commit under the id, even beside this attempt. */
@@ -236,7 +244,7 @@ public final class GroupState {
         List<Integer> groups = ledger.commitGroupsOf(attempt.id());
         if (voteOn(attempt) instanceof Vote.Committed committed) {
             return new ToLane.Fenced(
-                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), groups);
+                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), groups, mostGroups());
         }
         long othersTime = ledger.commitTimeOf(attempt.id());
         ToLane.Finding finding;
@@ -247,6 +255,6 @@ public final class GroupState {
         } else {
             finding = othersTime > 0 ? ToLane.Finding.OTHER_WORK : ToLane.Finding.NOTHING;
         }
-        return new ToLane.Fenced(question, group, finding, othersTime, 0, groups);
+        return new ToLane.Fenced(question, group, finding, othersTime, 0, groups, mostGroups());
     }
 }

@@ -16,6 +16,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Question;
@@ -196,6 +197,19 @@ class ApplierTest {
                 .isEqualTo(ToLane.Finding.UNDECIDED);
         assertThat(group.prepare(early)).isInstanceOf(Vote.Yes.class);
         assertDenied(group.commit(late), Denial.Reason.FENCED);
+    }
+
+    @Test
+    void aFindingNamesTheMostGroupsThatWereExpectedUnlessAForceMayHaveLostSome() {
+        Question question = Question.about(new TxId(0, 1, 1));
+        group.apply(new Command.ExpectGroups(5));
+        group.apply(new Command.ExpectGroups(4));
+        group.restartFromCheckpoint();
+        assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(5);
+
+        group.apply(new Command.BeginEra(1, Replica.TELLING_TERMS));
+
+        assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(Integer.MAX_VALUE);
     }
 
     @Test
