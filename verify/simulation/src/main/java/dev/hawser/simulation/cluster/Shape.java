@@ -86,6 +86,11 @@ public record Shape(
                 replication);
     }
 
+    /** Returns the same cluster with other settings for its logs. */
+    public Shape with(ReplicationSettings settings) {
+        return new Shape(replicas, stores, gatewaysApart, zones, groups, loops, latencyMicros, diskLagMicros, clockTickMicros, congestedBytes, store, gateway, settings);
+    }
+
     /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */
     public static Shape draw(Dice dice) {
         int replicas = dice.oneOf(1, 3, 3, 3, 3, 5);

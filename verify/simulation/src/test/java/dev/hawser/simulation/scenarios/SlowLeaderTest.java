@@ -3,21 +3,42 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Three servers lead a group each, and all groups are busy. */
 class SlowLeaderTest {
-    private final Scenario story = new Scenario(3, 3, 3);
-    private final Writers writers = new Writers(story, 2)
-            .repeat(
-                    "count",
-                    (writer, tx) -> story.shares.forEach(
-                            share -> writer.share(share).counter("n").add(tx, 1)));
+    private Scenario story;
+    private Writers writers;
+
+    @BeforeEach
+    void startWithTinyLogs() {
+        start(Shape.plain(3, 3, 3));
+    }
 
     @Test
     void aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody() {
+        start(Shape.plain(3, 3, 3).with(ReplicationSettings.defaults().withSizes(8 << 10, 512)));
+        int calm = slowAServerUntilItHasLostTheLead();
+
+        assertThat(commitsInThreeSeconds()).allMatch(commits -> commits > calm * 8 / 10);
+    }
+
+    /** Such a log keeps overtaking the slow server, so a leader now and then slows it for a moment, to let that server catch up. */
+    @Test
+    void andWithTinyLogsDelaysNobodyForLong() {
+        int calm = slowAServerUntilItHasLostTheLead();
+
+        assertThat(commitsInThreeSeconds().sum()).isGreaterThan(3 * calm * 8 / 10);
+    }
+
+    /** Returns the commits in a second before that. */
+    private int slowAServerUntilItHasLostTheLead() {
         int calm = commitsInASecond();
         SimulatedServer slow = story.leaderOf("share1");
 
@@ -26,7 +47,7 @@ class SlowLeaderTest {
         story.passMillis(5_000);
 
         assertThat(story.shares).noneMatch(share -> story.leaderOf(share).equals(slow));
-        assertThat(commitsInASecond()).isGreaterThan(calm * 8 / 10);
+        return calm;
     }
 
     @Test
@@ -64,6 +85,19 @@ class SlowLeaderTest {
         story.passMillis(8_000);
 
         assertThat(story.shares.stream().map(story::leaderOf)).containsExactlyElementsOf(before);
+    }
+
+    private void start(Shape shape) {
+        story = new Scenario(shape);
+        writers = new Writers(story, 2)
+            .repeat(
+                    "count",
+                    (writer, tx) -> story.shares.forEach(
+                            share -> writer.share(share).counter("n").add(tx, 1)));
+    }
+
+    private IntStream commitsInThreeSeconds() {
+        return IntStream.generate(this::commitsInASecond).limit(3);
     }
 
     private int commitsInASecond() {
