@@ -18,7 +18,7 @@ A fence that comes first in group 1's log thus binds the new groups, and one tha
 No message passes, so the resolver's side is the same whether or not that happens, and either final answer is wrong in one of the two runs.
 
 **What is left to try.** The directory is still needed in a cluster that has never had a share, and in two more cases in which the gateway cannot rule out an unknown group.
-One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number.
+One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number, or which has grown since a force of the directory, and may have given a group's number out twice.
 The directory could tell group 1 the true number afresh. It would first have to rule out every growth that group 1 has already answered for. We have not built that.
 
 **Cost.** Groups can be added only while group 1 has a leader, and that takes one repeat longer. A `resolve` without the directory begins after 0.2 s, and shuts the id as any other does.
@@ -27,6 +27,6 @@ The directory could tell group 1 the true number afresh. It would first have to 
 **Test.** In `IdsBesideALostGroupTest`, `aCommitInAHealthyGroupResolves` and `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` failed before their fixes. `andStaysShutInAGroupThatIsAddedLater` fails if the directory does not ask group 1.
 `ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
 
-**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed or group 1 has ever been forced.
+**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed and after some forces.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.

@@ -132,7 +132,9 @@ final class ServerCatalog implements Catalog {
     @Override
     public boolean isPastRestoring() {
         Directory directory = control.copy().latest();
-        return directory != null && directory.provenance().phase() == Provenance.Phase.SERVING && !directory.mayBeRestored();
+        return directory != null
+                && directory.provenance().phase() == Provenance.Phase.SERVING
+                && !directory.mayBeRestored();
     }
 
     @Override

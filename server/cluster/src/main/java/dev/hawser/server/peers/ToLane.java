@@ -35,7 +35,14 @@ public sealed interface ToLane extends Message {
      * @param commitGroups all that voted on that attempt, if it spanned groups, and else none
      * @param mostGroups from group 1: a group with a higher number, unless the cluster was founded with it, will take the id only with the vote of group 1
      */
-    record Fenced(Question question, int group, Finding finding, long time, int attempt, List<Integer> commitGroups, int mostGroups)
+    record Fenced(
+            Question question,
+            int group,
+            Finding finding,
+            long time,
+            int attempt,
+            List<Integer> commitGroups,
+            int mostGroups)
             implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
             this(Question.about(id), group, finding, time, attempt, List.of(), 0);
@@ -48,7 +55,8 @@ public sealed interface ToLane extends Message {
                     .writeEnum(finding)
                     .writeVarint(time)
                     .writeVarint(attempt)
-                    .writeInts(commitGroups).writeVarint(mostGroups);
+                    .writeInts(commitGroups)
+                    .writeVarint(mostGroups);
         }
     }
 
@@ -169,7 +177,8 @@ public sealed interface ToLane extends Message {
                         in.readEnum(Finding.values()),
                         in.readVarint(),
                         in.readInt(),
-                        in.readList(ByteReader::readInt), in.readInt());
+                        in.readList(ByteReader::readInt),
+                        in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));

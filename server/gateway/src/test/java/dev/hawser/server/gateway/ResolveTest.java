@@ -75,7 +75,8 @@ class ResolveTest {
 
     @ParameterizedTest
     @CsvSource({"2, true, 1", "3, true, 0", "2, false, 0"})
-    void groupOneStandsInForTheDirectoryUnlessAGroupOrARestoreMayBeUnknown(int mostGroups, boolean pastRestoring, int answers) {
+    void groupOneStandsInForTheDirectoryUnlessAGroupOrARestoreMayBeUnknown(
+            int mostGroups, boolean pastRestoring, int answers) {
         scene.catalog.answersFences = false;
         scene.catalog.pastRestoring = pastRestoring;
         resolve();

@@ -211,8 +211,8 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public void fence(TxId id, Loop loop, Answer<Integer> answer) {
         if (answersFences) {
-answer.on(loop).accept(groupsAtFence);
-}
+            answer.on(loop).accept(groupsAtFence);
+        }
     }
 
     @Override

@@ -158,10 +158,8 @@ public final class Admin {
                     "servers %s have no room for that many replicas; raise their 'memory', or add stores"
                             .formatted(tooSmall)));
         } else if (control.paths().group(Findings.WITNESS).seemsLost()) {
-            command = new Command.Refuse(
-                    new Problem(
-                            Problem.Code.INVALID,
-                            "groups can be added only while group 1 has a leader; see 'hawser status'"));
+            command = new Command.Refuse(new Problem(
+                    Problem.Code.INVALID, "groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
     }

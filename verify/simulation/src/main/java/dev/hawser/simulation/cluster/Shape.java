@@ -88,7 +88,20 @@ public record Shape(
 
     /** Returns the same cluster with other settings for its logs. */
     public Shape with(ReplicationSettings settings) {
-        return new Shape(replicas, stores, gatewaysApart, zones, groups, loops, latencyMicros, diskLagMicros, clockTickMicros, congestedBytes, store, gateway, settings);
+        return new Shape(
+                replicas,
+                stores,
+                gatewaysApart,
+                zones,
+                groups,
+                loops,
+                latencyMicros,
+                diskLagMicros,
+                clockTickMicros,
+                congestedBytes,
+                store,
+                gateway,
+                settings);
     }
 
     /** Draws a cluster. Most sizes and retentions are tiny most of the time, so that rare paths are common. */

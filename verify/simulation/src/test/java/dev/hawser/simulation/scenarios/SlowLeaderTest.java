@@ -90,10 +90,10 @@ class SlowLeaderTest {
     private void start(Shape shape) {
         story = new Scenario(shape);
         writers = new Writers(story, 2)
-            .repeat(
-                    "count",
-                    (writer, tx) -> story.shares.forEach(
-                            share -> writer.share(share).counter("n").add(tx, 1)));
+                .repeat(
+                        "count",
+                        (writer, tx) -> story.shares.forEach(
+                                share -> writer.share(share).counter("n").add(tx, 1)));
     }
 
     private IntStream commitsInThreeSeconds() {

@@ -92,9 +92,7 @@ public final class Resolver {
         if (inquiry.answers.size() == 1) {
             atDirectory.add(inquiry);
             catalog.fence(
-                    question.id(),
-                    routes.loop(),
-                    Answer.of(inquiry::onGroupsCounted, inquiry::onRefusedByDirectory));
+                    question.id(), routes.loop(), Answer.of(inquiry::onGroupsCounted, inquiry::onRefusedByDirectory));
         }
     }
 

@@ -57,7 +57,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.deletionVersion)
                 .writeVarint(state.moves.checkedTerm)
                 .writeVarint(state.eraTerm)
-                .writeVarint(state.forcedTerm).writeVarint(state.expectedGroups);
+                .writeVarint(state.forcedTerm)
+                .writeVarint(state.expectedGroups);
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);

@@ -244,7 +244,13 @@ public final class GroupState {
         List<Integer> groups = ledger.commitGroupsOf(attempt.id());
         if (voteOn(attempt) instanceof Vote.Committed committed) {
             return new ToLane.Fenced(
-                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), groups, mostGroups());
+                    question,
+                    group,
+                    ToLane.Finding.COMMITTED,
+                    committed.time(),
+                    attempt.number(),
+                    groups,
+                    mostGroups());
         }
         long othersTime = ledger.commitTimeOf(attempt.id());
         ToLane.Finding finding;
