@@ -22,6 +22,12 @@ record OptionalCodec(Codec content) implements Codec {
         return Optional.empty();
     }
 
+    /** A version whose field is a nullable collection would read a missing one as empty. */
+    @Override
+    public boolean omitsNull() {
+        return content.omitsNull();
+    }
+
     @Override
     public boolean hides(Slice stored) {
         return content.hides(stored);

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -799,6 +800,17 @@ class VersionsTest {
         }
         assertThat(updated.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
         assertThat(guarded.toPart(1).guards()).allMatch(guard -> guard.holdsFor(holder));
+    }
+
+    @Test
+    void anAbsentListStaysAbsentBetweenANullableFieldAndAnOptionalOne() {
+        record WithNull(int weight, @Nullable List<String> seals) {}
+        record WithOptional(int weight, Optional<List<String>> seals) {}
+
+        assertThat(edited(new WithOptional(1, Optional.empty()), WithNull.class, box -> new WithNull(2, box.seals())))
+                .isEqualTo(new WithOptional(2, Optional.empty()));
+        assertThat(edited(new WithNull(1, null), WithOptional.class, box -> new WithOptional(2, box.seals())))
+                .isEqualTo(new WithNull(2, null));
     }
 
     record Quay(int weight, Map<NewStop, String> boxes) {}
