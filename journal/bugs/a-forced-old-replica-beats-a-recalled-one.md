@@ -1,18 +1,19 @@
 # A forced old replica takes its group back from the server that it was drained to
 
-Reports: none. Harm: lost data. State: open.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the fix for [a drain that a force has lost](a-forced-directory-forgets-a-drain.md).
 
 **How it showed.** With one replica, a group was drained from server 3 to server 2. Server 3 was put back from an older copy, forced alone, and cut off. The directory was put back and forced too, learned of the drain, and server 2 confirmed commits. When server 3 returned it led the group, and a count fell from 302 to 1. Server 2's replica stopped, and kept its files.
+In a story the same happened though the directory was never forced, and with three replicas of which two had moved.
 
-**Cause.** Server 3's forced term is the higher. By reading, `GroupEntry.placedAs` counts it as leaving, so it is not stopped for commits that the floor does not cover, and a replica that already leads is never stopped.
+**Cause.** The forced term is the higher. A replica that leads was never stopped, whatever the directory said. It added the wanted voters to its own log, and so reached them. Gateways believed it too.
 
-**Fix.** None was tried. A replica that the directory does not name, and that has been forced since the group's floor, could stop before it reaches any other.
-That other fix opened this case, as the group used to stay unavailable. It stays, because the bug that it mends takes only one old disk, and had the only copies destroyed.
+**Fix.** A leader is a *stranger* if its log lacks the group's floor, and either its own server or half of its voters are not holders. It then does not begin to serve, changes no voters, and tells the directory nothing. It stops, and keeps its files, once a fresh directory agrees and it has proved its lead, as a deposed leader looks the same.
+A server ignores the announcements of a leader that its directory does not name as a holder, unless that leader has a later version.
 
-**Cost.** None.
+A force whose leader is a holder, as most of its voters are, still wins over the replicas that it could not reach, also if it was ordered by an old directory. That is what the operator accepts with any force.
 
-**Test.** `RivalOfARecalledDrainTest` is expected to fail.
+**Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out.
 
-**For users.** If a drained server is put back from an older copy and forced by itself, and the directory is put back and forced apart from it, that server can take its old group back when it returns and undo commits that were confirmed meanwhile, so empty such a server before it meets the others.
+**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure.

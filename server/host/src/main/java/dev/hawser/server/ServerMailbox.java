@@ -45,7 +45,7 @@ record ServerMailbox(
         } else if (message instanceof ToServer.ClockShown shown) {
             timekeeper.onClockShown(from, shown);
         } else if (message instanceof ToServer.Leading leading) {
-            if (!heartbeats.isSuspect(from)) {
+            if (!heartbeats.isSuspect(from, leading.group())) {
                 paths.onLeading(leading.group(), from, leading.term(), leading.settled(), leading.voters());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);

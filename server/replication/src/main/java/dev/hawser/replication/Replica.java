@@ -72,6 +72,9 @@ public interface Replica {
     /** Returns the last entry that this server's files are known to hold, or to have held, as committed. */
     Position committed();
 
+    /** Tells whether it has applied this very entry. One that is too old to tell is taken to be the same. */
+    boolean hasApplied(Position entry);
+
     /** Tells whether the group was seen, in this run or an earlier one, to have gone on without commits that are here. */
     boolean isOutlived();
 

@@ -194,10 +194,16 @@ final class ReplicaSupervisor {
             }
             return;
         }
+        if (isStrangerTo(directory)) {
+            checking.run(
+                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
+                    fresh -> step(fresh, status.term()));
+            return;
+        }
         if (service.awaitsDirectory()) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 // This group and the directory may have lost the same move, of which then only its target knows.
-                if (fresh.layout().unheardGroups().isEmpty()) {
+                if (fresh.layout().unheardGroups().isEmpty() && !isStrangerTo(fresh)) {
                     service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
                 }
             });
@@ -269,11 +275,39 @@ final class ReplicaSupervisor {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);
-        if (!hasWantedVoters(status, entry)) {
+        if (isStrangerTo(fresh)) {
+            // A leader that has merely been deposed looks the same, but has no majority.
+            rounds.proveLead(replica, () -> stopAsRival(term));
+        } else if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
         } else if (mustSettle(status, entry)) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
             rounds.proveLead(replica, () -> settle(entry, term));
+        }
+    }
+
+    /**
+     * Tells whether the group has moved away by entries that this replica lacks. If it leads all the same, it was started from an old disk,
+     * as a rule by a force that knew nothing of the move. Its term may be the higher, so it must neither serve nor reach the true replicas.
+     */
+    private boolean isStrangerTo(Directory directory) {
+        GroupEntry entry = directory.layout().group(group);
+        if (group == Directory.GROUP || replica.hasApplied(entry.floor())) {
+            return false;
+        }
+        // A force that knows the holders goes on with most of its voters among them.
+        List<Integer> voters = replica.status().voters();
+        return !entry.holders().contains(control.self())
+                || 2 * voters.stream().filter(entry.holders()::contains).count() <= voters.size();
+    }
+
+    private void stopAsRival(int term) {
+        if (leads(replica.status(), term)) {
+            LOG.error(
+                    "Group {} has moved to other servers, but the replica here has gone on from an old copy. The replica"
+                            + " stops, and keeps its files: see 'hawser status'.",
+                    group);
+            replica.stop();
         }
     }
 

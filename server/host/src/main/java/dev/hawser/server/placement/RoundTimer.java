@@ -89,6 +89,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public boolean hasApplied(Position entry) {
+                return replica.hasApplied(entry);
+            }
+
+            @Override
             public boolean isOutlived() {
                 return replica.isOutlived();
             }

@@ -2,6 +2,8 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
@@ -11,60 +13,118 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** With one replica, a drained server and the directory both go back to old copies, and are forced apart from each other. */
+/** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
     private static final String SHARE = "share2";
 
-    private final Scenario story = new Scenario(1, 4, 5);
+    private Scenario story = new Scenario(1, 4, 5);
+    private List<SimulatedServer> rivals = List.of();
+    private List<SimulatedDisk> copies = List.of();
+    private Runnable heal = () -> {};
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md",
-            withExceptions = AssertionError.class)
     void whatIsConfirmedAfterBothForcesSurvivesTheReturnOfTheDrainedServer() {
+        drainAndForce(List.of(3), List.of(3));
+        forceTheDirectory();
+
+        assertNothingIsLostBy(heal);
+    }
+
+    @Test
+    void soItDoesIfThatServerWasOff() {
+        drainAndForce(List.of(3), List.of(3));
+        rivals.forEach(SimulatedServer::cutPower);
+        forceTheDirectory();
+
+        assertNothingIsLostBy(this::restartTheRivals);
+    }
+
+    @Test
+    void soItDoesIfTheDirectoryWasNeverForced() {
+        drainAndForce(List.of(3), List.of(3));
+        story.passMillis(10_000);
+
+        assertNothingIsLostBy(heal);
+        assertNothingIsLostBy(this::restartTheRivals);
+    }
+
+    @Test
+    void soItDoesIfOneOfTwoForcedReplicasIsStillWanted() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(old.subList(1, 3), old.subList(0, 2));
+        story.passMillis(10_000);
+
+        assertNothingIsLostBy(heal);
+    }
+
+    /** Leaves the forced servers cut off. */
+    private void drainAndForce(List<Integer> drained, List<Integer> forced) {
         admin("stop-balancing", Order.forGroup(null));
         story.passMillis(3_000);
-        SimulatedServer keeper = story.cluster.server(1);
-        SimulatedServer drained = story.cluster.server(3);
-        SimulatedDisk keepersOld = keeper.disk().copyOfFiles();
-        SimulatedDisk drainedsOld = drained.disk().copyOfFiles();
-        SimulatedDisk gatewaysOld = story.gateway().disk().copy();
-        admin("drain", Order.forServer(3));
+        copies = story.cluster.servers().stream()
+                .map(server -> server.disk().copyOfFiles())
+                .toList();
+        drained.forEach(id -> admin("drain", Order.forServer(id)));
         story.passMillis(15_000);
-        SimulatedServer heir = story.leaderOf(SHARE);
-        story.cluster.servers().forEach(SimulatedServer::cutPower);
 
-        story.gateway().swapDisk(gatewaysOld);
-        startAndForce(drained, drainedsOld, List.of(3));
-        Runnable heal = story.cluster.network().partition(drained.host()::equals, host -> true);
-        startAndForce(keeper, keepersOld, List.of(0, 1, 5));
-        story.cluster.servers().forEach(SimulatedServer::start);
-        story.passMillis(10_000);
-        heir.cutPower();
-        heir.start();
-        story.passMillis(10_000);
-        Outcome<Long> before = addOne();
-        heal.run();
-        story.passMillis(15_000);
-        Outcome<Long> after = addOne();
+        rivals = forced.stream().map(story.cluster::server).toList();
+        List<String> hosts = rivals.stream().map(SimulatedServer::host).toList();
+        Predicate<String> isOld = host -> hosts.contains(host) || host.equals(story.gateway().host());
+        Runnable mend = story.cluster.network().partition(isOld, isOld.negate().and(SimulatedServer::isServer));
+        story.gateway().swapDisk(copies.get(story.gateway().id() - 1));
+        startAndForce(rivals, List.of(3));
+        mend.run();
+        heal = story.cluster.network().partition(hosts::contains, host -> !hosts.contains(host));
+    }
 
-        if (before instanceof Outcome.Committed<Long> first && after instanceof Outcome.Committed<Long> second) {
-            assertThat(second.value()).isGreaterThan(first.value());
+    private void forceTheDirectory() {
+        List.of(2, 4).forEach(id -> story.cluster.server(id).cutPower());
+        startAndForce(List.of(story.cluster.server(1)), List.of(0, 1, 5));
+        for (int round = 0; round < 2; round++) {
+            for (int id : List.of(2, 4)) {
+                story.cluster.server(id).cutPower();
+                story.cluster.server(id).start();
+            }
+            story.passMillis(10_000);
         }
     }
 
-    private void startAndForce(SimulatedServer server, SimulatedDisk disk, List<Integer> groups) {
-        server.swapDisk(disk);
-        server.start();
+    private void restartTheRivals() {
+        rivals.forEach(SimulatedServer::cutPower);
+        heal.run();
+        rivals.forEach(SimulatedServer::start);
+    }
+
+    private void assertNothingIsLostBy(Runnable returning) {
+        long before = addOne();
+        returning.run();
+        story.passMillis(15_000);
+
+        assertThat(addOne()).isEqualTo(before + 1);
+        for (SimulatedServer rival : rivals) {
+            String stopped = "server %d has stopped its replicas of groups [3]".formatted(rival.id());
+            assertThat(status().problems()).anyMatch(problem -> problem.startsWith(stopped));
+        }
+    }
+
+    private void startAndForce(List<SimulatedServer> servers, List<Integer> groups) {
+        for (SimulatedServer server : servers) {
+            server.swapDisk(copies.get(server.id() - 1));
+            server.start();
+        }
         story.gateway().start();
         story.passMillis(3_000);
         groups.forEach(group -> admin("force-rejoin", Order.forGroup(group)));
         story.passMillis(7_000);
     }
 
-    private Outcome<Long> addOne() {
+    private ClusterStatus status() {
+        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class);
+    }
+
+    private long addOne() {
         SimulatedClient client = story.connect(SHARE);
         var count = client.share(SHARE).counter("count");
         Outcome<Long> outcome = story.await(client.hawser().transactAsync(tx -> {
@@ -72,7 +132,8 @@ class RivalOfARecalledDrainTest {
             return count.get(tx);
         }));
         client.process().kill();
-        return outcome;
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        return ((Outcome.Committed<Long>) outcome).value();
     }
 
     private String admin(String command, Order order) {

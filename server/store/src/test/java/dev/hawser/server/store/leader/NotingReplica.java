@@ -50,6 +50,11 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public boolean hasApplied(Position entry) {
+        return false;
+    }
+
+    @Override
     public boolean isOutlived() {
         return false;
     }
