@@ -1,6 +1,6 @@
 # A forced directory forgets a drain, and `status` advises emptying the only copies
 
-Reports: none. Harm: lost data. State: partly fixed.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the fixes for forces.
 
@@ -16,14 +16,16 @@ and `status` says to restart it with the same folder. Otherwise `status` names i
 
 **Test.** `ForgottenDrainTest` and `LostDrainTest`. The tester's story on real servers, changed to follow the new advice, keeps all commits.
 
-**Still open.** A store stays stopped with all its groups if it has a replica of a group that was added in the lost versions, or of group 0 by those versions, or of a group that has since been led elsewhere, or has had more moves ordered than the lost versions had. Its files are kept, but nothing brings its sound groups back.
-`theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn` is the expected failure. And while the target of a lost move is off, nothing shows that the group's old server has no data, so `status` still offers a force there.
+**Second fix.** A store still stayed stopped with all its groups if it had a replica of a group that was added in the lost versions, or of group 0 by those versions, or of a group that had since been led elsewhere, or had had more moves ordered than the lost versions had.
+Those first three kinds of replica are now *given up*. A stopped store goes on fetching the forced directory, and saves it once all its other groups fit. At its next start it copies all its files to `lost-N.*`, forgets those groups in its log, and takes that directory (`Changeover`).
+So a lost group's number can be used again. Recalling an added group was rejected, as the forced directory may have given out its number, and resolved ids without it.
+A store with a replica of group 0 now recalls its moves too. Which entry is further on is told by floors and holders, and no longer by the count of moves. And where `status` offers to force a group that has not been heard, it says to start all sound stores first.
 
-**Left to try.** Let such a store set aside the files of just the groups that do not fit, and take the forced directory. The log is shared by all groups and names them by number alone, so it needs `addedIn` first. Or let the directory recall added groups too.
+It costs the room for a second copy of the data folder, until an operator removes it. The folder has new files, and the log a state that says that a group is forgotten. A store that a force has stopped now takes that force's side at any restart, if it can.
+`theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn` was the expected failure, and `ForgottenDrainTest` has five more stories. One cuts the power before each change to the disk.
+
+By reading, a store must wait for an operator in two cases. In one, a group has gone on without it, and has moved other replicas but still names this one. A drain of the store then lets it keep its other groups.
+In the other, an operator has removed a server to which the lost versions had moved the group. That group must be forced, after which the store gives up its replica.
 
 **Review.** A tester repeated the first case on real servers and followed the new advice, which kept all commits. So it did with three replicas, and with all servers killed just after the drain was ordered.
-But the fix opens a way to lose data, which takes a second old disk and a second force. The drained server is put back from a copy too, and its group is forced there while the directory is out of reach. The directory, which knows nothing of that, takes the recalled move, and the heir confirms commits.
-When the drained server returns, its forced term wins. The heir's replica stops with those commits in its files, and the group goes on from the old copy, while `status` says that it has no majority. The old copy won in 4 of 4 runs if its server had been cut off, and in 1 of 2 if it had been switched off.
-Before the fix the group stayed unavailable. By reading, `placedAs` counts the old holder as leaving, so its replica is not stopped for commits that the floor does not cover, and one that already leads is never stopped. That has [a page of its own](a-forced-old-replica-beats-a-recalled-one.md).
-
-**For users.** If a forced directory has lost an added group or a move of group 0, the stores that had those stay stopped with all their groups, so start every server that has a sound disk before you force anything, and restore a backup if a group's only copies are on such stores.
+But it opened [a way to lose data](a-forced-old-replica-beats-a-recalled-one.md), which has been closed since.

@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.directory.copy.Changeover;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -104,7 +105,7 @@ public final class Server {
     private volatile boolean ready;
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
-    private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
+    private Server(ServerSettings settings, World world, Authenticator authenticator, @Nullable Changeover changeover) throws IOException {
         settings.requireInOrder();
         Member self = settings.self();
         heap = new Heap(
@@ -157,6 +158,10 @@ public final class Server {
                 heap,
                 world.meters());
         ReplicaHost host = self.store() ? openLogs(settings, world) : null;
+        if (host != null && changeover != null) {
+            host.forget(changeover.givenUp());
+            changeover.finish(world.disk());
+        }
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
@@ -186,6 +191,9 @@ public final class Server {
         copy.onReplaced(this::restartGateway);
         // A replica may be in the middle of applying the version that has shown the fork.
         copy.onFork(() -> loop.execute(this::stopServing));
+        if (replicas != null) {
+            copy.onForced(replicas::recallLostMoves);
+        }
     }
 
     /**
@@ -220,8 +228,11 @@ public final class Server {
             new FolderLabel(cluster, settings.self().id()).claim(world.disk());
             world.joinCluster(cluster);
         }
-        var server = new Server(settings, world, authenticator);
-        server.loop.execute(() -> server.run(saved));
+        Changeover changeover = saved != null && settings.self().store()
+                ? Changeover.begin(world.disk(), settings.self().id(), saved)
+                : null;
+        var server = new Server(settings, world, authenticator, changeover);
+        server.loop.execute(() -> server.run(changeover == null ? saved : changeover.forced()));
         return server;
     }
 
@@ -360,7 +371,6 @@ public final class Server {
         ready = false;
         restartGateway();
         if (replicas != null) {
-            replicas.recallLostMoves();
             replicas.stopAll();
         }
     }

@@ -65,18 +65,28 @@ public record GroupEntry(
         return !holders.equals(wanted);
     }
 
-    /** Tells whether the layout, which may be of another history, has this group on the same servers by the same move. */
-    public boolean isPlacedAlikeIn(Layout other) {
-        return number <= other.groupCount()
-                && other.group(number).addedIn == addedIn
-                && other.group(number).move == move
-                && other.group(number).holders.equals(holders);
+    /** Tells whether the layout, which may be of another history, has this very group. */
+    public boolean isKnownTo(Layout other) {
+        return number <= other.groupCount() && other.group(number).addedIn == addedIn;
     }
 
-    /** Tells whether this is the same group as the other, and its replicas have moved further. A move that has settled is further than one that has only begun. */
+    /** Tells whether that layout has the group on the same servers by the same move, or has only added holders since the same floor. */
+    public boolean isPlacedAlikeIn(Layout other) {
+        if (!isKnownTo(other)) {
+            return false;
+        }
+        GroupEntry there = other.group(number);
+        return (there.move == move && there.holders.equals(holders))
+                || (there.floor.equals(floor) && there.holders.containsAll(holders));
+    }
+
+    /**
+     * Tells whether this is the same group as the other, and its replicas may have moved further. The count of moves does not show that, as
+     * a forced directory may have ordered some that no leader has begun.
+     */
     boolean hasMovedOnFrom(GroupEntry other) {
-        boolean hasSettled = move == other.move && other.isMoving() && !isMoving() && other.floor.isBefore(floor);
-        return addedIn == other.addedIn && !floor.isBefore(other.floor) && (move > other.move || hasSettled);
+        return addedIn == other.addedIn
+                && (other.floor.isBefore(floor) || (other.floor.equals(floor) && !other.holders.containsAll(holders)));
     }
 
     /** Takes the place that the group had in versions which a force has lost. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.admin;
 
+import java.util.Optional;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.admin.ClusterStatus.CommitInDoubt;
@@ -153,7 +154,7 @@ final class StatusDigest {
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
                 .filter(group -> group.leftBehind().isEmpty())
-                .forEach(group -> group.trouble().ifPresent(problems::add));
+                .forEach(group -> troubleOf(group).ifPresent(problems::add));
         List<Integer> awaited = groups.stream()
                 .filter(group -> group.entry.unheard() && group.leader() == 0)
                 .map(group -> group.entry.number())
@@ -257,6 +258,15 @@ final class StatusDigest {
         return problems;
     }
 
+    /** Until a group has been heard, its data may be on any store, by a move that the directory has lost. */
+    private Optional<String> troubleOf(SurveyedGroup group) {
+        String caution = group.entry.unheard()
+                ? ". But the forced directory may have lost a move of this group, so start every store that has a sound disk"
+                        + " first, also one that is not listed here. A force would give up the data there"
+                : "";
+        return group.trouble().map(trouble -> trouble.contains("force-rejoin") ? trouble + caution : trouble);
+    }
+
     /** Says what to do with a store that a force has left behind. Its folder is needed until its groups have gone on without it. */
     private String adviceOn(int server, LeftBehind held) {
         String stopped =
@@ -269,14 +279,21 @@ final class StatusDigest {
                 .filter(group -> group.leader() == 0 && group.leftBehind().contains(server))
                 .map(group -> group.entry.number())
                 .toList();
-        return needed.isEmpty()
-                ? stopped
-                        + "It may have the only copy of commits that forces have lost. Save its data folder, and if you accept that"
-                        + " loss, start it with an empty one"
-                : stopped
-                        + "Do not empty its data folder: groups %s have no leader, and it may have their only copy. Start every server that"
-                                .formatted(needed)
-                        + " is down, and see 'Two histories' in docs/operations.md";
+        String warning = needed.isEmpty()
+                ? "It may have the only copy of commits that forces have lost. "
+                : "Do not empty its data folder: groups %s have no leader, and it may have their only copy. "
+                        .formatted(needed);
+        if (held.fitsWithoutGivenUp(directory.layout(), server)) {
+            return stopped
+                    + warning
+                    + "Restart it with the same data folder. It then keeps a copy of its files, and goes on without its old replicas of groups "
+                    + held.givenUpBy(directory.layout(), server);
+        }
+        return stopped
+                + warning
+                + (needed.isEmpty()
+                        ? "Save its data folder, and if you accept that loss, start it with an empty one"
+                        : "Start every server that is down, and see 'Two histories' in docs/operations.md");
     }
 
     /** Names the replicas that a server should run and does not, though it answers and its disk works. */

@@ -245,7 +245,9 @@ public final class LocalReplicas {
             return;
         }
         for (GroupEntry lost : held.groups()) {
-            if (lost.isPlacedAlikeIn(forced.layout())) {
+            if (lost.number() == Directory.GROUP
+                    || !lost.isKnownTo(forced.layout())
+                    || lost.isPlacedAlikeIn(forced.layout())) {
                 continue;
             }
             LocalReplica replica = running.get(lost.number());

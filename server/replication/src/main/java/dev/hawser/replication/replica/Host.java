@@ -69,7 +69,9 @@ public final class Host implements ReplicaHost {
                 } else {
                     disk.delete(checkpoint);
                 }
-                stored.put(group, new Stored(state, 0, List.of()));
+                if (!state.equals(HardState.FORGOTTEN)) {
+                    stored.put(group, new Stored(state, 0, List.of()));
+                }
             } else {
                 stored.put(group, new Stored(state, checkpointIndex, recovery.takeEntries(group)));
                 groupsOnDisk.add(group);
@@ -106,6 +108,20 @@ public final class Host implements ReplicaHost {
     @Override
     public List<Integer> groupsOnDisk() {
         return List.copyOf(groupsOnDisk);
+    }
+
+    @Override
+    public synchronized void forget(List<Integer> groups) throws IOException {
+        wal.forget(groups);
+        Disk disk = guarded.unguarded();
+        for (int group : groups) {
+            Stored found = stored.remove(group);
+            if (found != null) {
+                disk.delete(CheckpointFolder.name(group, found.checkpointIndex()));
+            }
+        }
+        disk.syncFolder();
+        groupsOnDisk.removeAll(groups);
     }
 
     @Override

@@ -28,6 +28,10 @@ public record HardState(
         boolean original) {
     public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START, false, false);
 
+    /** Ends the records of a group of which the disk is to know nothing any more. */
+    public static final HardState FORGOTTEN =
+            new HardState(0, 0, false, true, Position.START, Position.START, false, false);
+
     void write(ByteWriter out) {
         floor.write(out.writeVarint(term)
                 .writeVarint(votedFor)

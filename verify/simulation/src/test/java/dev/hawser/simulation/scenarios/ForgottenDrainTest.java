@@ -3,6 +3,9 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
@@ -24,7 +27,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory is forced to go on without versions that moved replicas. The disks of the groups that were moved are sound. */
 class ForgottenDrainTest {
@@ -108,13 +110,112 @@ class ForgottenDrainTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-forced-directory-forgets-a-drain.md", withExceptions = AssertionError.class)
     void theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn() {
         loseAnAddedGroup();
 
         followTheAdvice();
 
         assertThat(status().groups().get(2).leader()).isNotZero();
+        assertNothingIsLost();
+    }
+
+    @Test
+    void theNumberOfTheLostGroupCanBeUsedAgainAndItsFilesAreKept() throws IOException {
+        loseAnAddedGroup();
+        Map<String, Long> logs = logsOf(cluster.server(2), "");
+        followTheAdvice();
+
+        admin("grow", Order.forGroups(6));
+        passSeconds(10);
+        put("fresh", "anew");
+
+        assertThat(Objects.requireNonNull(gateway().catalog().share("fresh")).group())
+                .isEqualTo(6);
+        assertThat(status().groups().get(6).objects()).isOne();
+        assertThat(logsOf(cluster.server(2), "lost-1.")).isNotEmpty().isEqualTo(logs);
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aStoreMayLosePowerAtAnyStepOfGivingUpAGroup() throws IOException {
+        loseAnAddedGroup();
+        SimulatedServer store = cluster.server(2);
+        Map<String, Long> logs = logsOf(store, "");
+        store.cutPower();
+        SimulatedDisk stopped = store.disk().copy();
+        // The others must not hear of later writes to a disk that goes back again.
+        Runnable heal = cluster.network().partition(store.host()::equals, host -> true);
+        for (int changes = 0; changes < 70; changes++) {
+            store.swapDisk(stopped.copy());
+            store.disk().setTrap(changes, store::cutPower);
+            store.start();
+            passSeconds(1);
+            store.disk().setTrap(0, null);
+            store.cutPower();
+            store.start();
+            passSeconds(3);
+
+            assertThat(await(store.report()).replicas())
+                    .extracting(ReplicaReport::group)
+                    .containsExactly(2);
+            assertThat(store.catalog().share("added")).isNull();
+            assertThat(logsOf(store, "lost-1.")).isEqualTo(logs);
+        }
+        heal.run();
+        passSeconds(10);
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void soDoThoseOfAStoreToWhichTheLostVersionsHadMovedTheDirectory() {
+        fillAndCopy();
+        drain(1);
+        forceTheDirectory();
+
+        followTheAdvice();
+
+        assertNothingIsLost();
+    }
+
+    @Test
+    void soDoThoseOfAStoreWhoseNewGroupHasBeenForcedElsewhere() {
+        fillAndCopy();
+        drain(3);
+        forceWhileTheOthersAreOff();
+        cluster.server(3).start();
+        passSeconds(3);
+        assertThat(status().problems())
+                .filteredOn(problem -> problem.contains("force-rejoin --group 3"))
+                .singleElement()
+                .asString()
+                .contains("start every store that has a sound disk first");
+        admin("force-rejoin", Order.forGroup(3));
+        passSeconds(10);
+        List.of(2, 4).forEach(id -> cluster.server(id).start());
+        passSeconds(10);
+
+        followTheAdvice();
+
+        shares = shares.stream().filter(share -> !share.equals("share3")).toList();
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aStoreGoesOnThoughTheForcedDirectoryHasBegunToMoveItsOwnGroup() {
+        fillAndCopy();
+        shares.forEach(share -> put(share, "late"));
+        // The stores must have a version that the force loses.
+        admin("undrain", Order.forServer(2));
+        passSeconds(1);
+        forceWhileTheOthersAreOff();
+        admin("remove", Order.forServer(2));
+        passSeconds(15);
+        assertThat(status().groups().get(2).moving()).isTrue();
+        List.of(2, 3, 4).forEach(id -> cluster.server(id).start());
+        passSeconds(30);
+
+        assertNothingIsLost();
     }
 
     @Test
@@ -133,6 +234,8 @@ class ForgottenDrainTest {
         fillAndCopy();
         admin("grow", Order.forGroups(6));
         passSeconds(5);
+        shares.forEach(share -> put(share, "late"));
+        List.of("one", "two").forEach(key -> put("added", key));
         forceTheDirectory();
     }
 
@@ -209,6 +312,18 @@ class ForgottenDrainTest {
         passSeconds(30);
         assertThat(status().problems()).isEmpty();
         assertThat(status().settled()).isTrue();
+    }
+
+    /** Returns the sizes of the segments and checkpoints whose names have the prefix, by their names without it. */
+    private static Map<String, Long> logsOf(SimulatedServer server, String prefix) throws IOException {
+        Map<String, Long> sizes = new TreeMap<>();
+        Disk disk = server.disk().mount(server.process());
+        for (String name : disk.list()) {
+            if (name.startsWith(prefix + "wal-") || name.startsWith(prefix + "group-")) {
+                sizes.put(name.substring(prefix.length()), disk.open(name).size());
+            }
+        }
+        return sizes;
     }
 
     private static SimulatedCluster start(int replicas, int stores, int groups) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory.copy;
 
+import java.util.Objects;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -47,6 +48,7 @@ public final class DirectoryCopy {
     private @Nullable CompletableFuture<Void> closed;
     private final List<Runnable> onReplaced = new ArrayList<>();
     private final List<Runnable> onFork = new ArrayList<>();
+    private final List<Runnable> onForced = new ArrayList<>();
     private volatile @Nullable Problem fork;
     private @Nullable History rival;
     private @Nullable History beaten;
@@ -54,6 +56,7 @@ public final class DirectoryCopy {
     private @Nullable Directory forced;
     private boolean wantsWhole;
     private boolean saving;
+    private boolean hasSavedForced;
 
     public DirectoryCopy(int self, Loop loop, Loop diskLoop, DirectoryFile file) {
         this.self = self;
@@ -105,6 +108,11 @@ public final class DirectoryCopy {
         onFork.add(listener);
     }
 
+    /** Tells the listener when a server that a force has stopped first has the {@linkplain #forced forced directory}. */
+    public void onForced(Runnable listener) {
+        onForced.add(listener);
+    }
+
     /** Returns why the server has stopped, if it has met another history that may be the true one. That lasts until it restarts. */
     public @Nullable Problem fork() {
         return fork;
@@ -120,9 +128,16 @@ public final class DirectoryCopy {
         return leftBehind;
     }
 
-    /** Returns the forced directory, if this server has stopped because that has its groups elsewhere. */
+    /** Returns the newest version that it has of the forced directory, if a force has stopped this server. */
     public @Nullable Directory forced() {
         return forced;
+    }
+
+    /** Tells whether a force has stopped this server, and the bookmark may be of a forced version that it lacks. */
+    public boolean lacksForced(Bookmark bookmark) {
+        return leftBehind != null
+                && !agreesWith(bookmark)
+                && (forced == null || !forced.history().holds(bookmark));
     }
 
     /** Tells whether the bookmark lies in the copy's history. */
@@ -144,7 +159,7 @@ public final class DirectoryCopy {
 
     /** Returns the revision of the shares that an update may build on. */
     public long knownRevision() {
-        return wantsWhole ? 0 : shares().revision();
+        return wantsWhole || leftBehind != null ? 0 : shares().revision();
     }
 
     /** Takes an update from another server. */
@@ -158,6 +173,13 @@ public final class DirectoryCopy {
             return;
         }
         History other = known.historyOf(update);
+        if (other != null && leftBehind != null) {
+            Directory later = isLaterForced(known, other) ? Directory.decodeUpdate(update, Shares.NONE) : null;
+            if (later != null) {
+                noteForced(leftBehind, later);
+            }
+            return;
+        }
         if (other == null || !meet(from, other)) {
             return;
         }
@@ -171,9 +193,44 @@ public final class DirectoryCopy {
         } else if (isAhead || LeftBehind.of(self, known).fits(decoded.layout())) {
             replace(decoded);
         } else {
-            forced = decoded;
             stopBehind(known, other, from);
+            noteForced(LeftBehind.of(self, known), decoded);
         }
+    }
+
+    private boolean isLaterForced(Directory known, History other) {
+        History.Relation toLast = (forced == null ? known : forced).history().relationOf(other);
+        return known.history().relationOf(other) == History.Relation.FORCED
+                && (toLast == History.Relation.AHEAD || toLast == History.Relation.FORCED);
+    }
+
+    /** A store that must first set some groups aside does so at its next start, by a {@link Changeover}. */
+    private void noteForced(LeftBehind held, Directory directory) {
+        boolean isFirst = forced == null;
+        forced = directory;
+        if (isFirst) {
+            onForced.forEach(Runnable::run);
+        }
+        if (!held.fits(directory.layout()) && held.fitsWithoutGivenUp(directory.layout(), self)) {
+            saveForced();
+        }
+    }
+
+    /** One version will do, and the server hears of later ones once it has started. */
+    private void saveForced() {
+        Directory directory = Objects.requireNonNull(forced);
+        if (hasSavedForced || closed != null) {
+            return;
+        }
+        hasSavedForced = true;
+        diskLoop.execute(() -> {
+            try {
+                file.saveForced(directory);
+            } catch (IOException failure) {
+                LOG.error("Cannot save the forced directory: {}", failure.toString());
+                saveFailure = failure.toString();
+            }
+        });
     }
 
     /** Hears of another server's history, and tells whether that server's directory is wanted here. */

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class DirectoryFile {
+    static final String FORCED = "directory.forced";
+
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
     private static final String UNFINISHED = "directory.writing";
@@ -71,12 +73,21 @@ public final class DirectoryFile {
             new FolderLabel(directory.cluster(), unlabelledFor).claim(disk);
             unlabelledFor = 0;
         }
+        write(directory, NAMES);
+    }
+
+    /** Saves a forced directory beside the server's own, for its next start. See {@link Changeover}. */
+    void saveForced(Directory forced) throws IOException {
+        write(forced, List.of(FORCED));
+    }
+
+    private void write(Directory directory, List<String> names) throws IOException {
         var body = new ByteWriter();
         directory.write(body);
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
         bytes.putInt(MAGIC).putInt(FORMAT).putInt(0).put(body.toArray());
         bytes.putInt(8, checksum(bytes));
-        for (String name : NAMES) {
+        for (String name : names) {
             try (Disk.File file = disk.open(UNFINISHED)) {
                 file.write(0, bytes.rewind());
                 file.truncate(bytes.capacity());
@@ -87,7 +98,8 @@ public final class DirectoryFile {
         disk.syncFolder();
     }
 
-    private @Nullable Directory load(String name) throws IOException {
+    @Nullable
+    Directory load(String name) throws IOException {
         ByteBuffer bytes;
         try (Disk.File file = disk.open(name)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));

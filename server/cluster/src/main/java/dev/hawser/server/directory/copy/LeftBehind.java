@@ -29,4 +29,28 @@ public record LeftBehind(int forces, List<GroupEntry> groups) {
     public boolean fits(Layout forced) {
         return !holdsTheDirectory() && groups.stream().allMatch(group -> group.isPlacedAlikeIn(forced));
     }
+
+    /**
+     * Returns the groups whose replicas on the server can never be of use again: the directory's own, those that the force has lost, and
+     * those that have gone on elsewhere.
+     */
+    public List<Integer> givenUpBy(Layout forced, int server) {
+        return groups.stream()
+                .filter(group -> isGivenUp(group, forced, server))
+                .map(GroupEntry::number)
+                .toList();
+    }
+
+    /** Tells whether the server can go on with its other groups once it has set those aside. */
+    public boolean fitsWithoutGivenUp(Layout forced, int server) {
+        return groups.stream().allMatch(group -> isGivenUp(group, forced, server) || group.isPlacedAlikeIn(forced));
+    }
+
+    private static boolean isGivenUp(GroupEntry lost, Layout forced, int server) {
+        if (lost.number() == Directory.GROUP || !lost.isKnownTo(forced)) {
+            return true;
+        }
+        GroupEntry present = forced.group(lost.number());
+        return !present.unheard() && !present.holders().contains(server) && !lost.isPlacedAlikeIn(forced);
+    }
 }
