@@ -1,6 +1,6 @@
 # A force cannot start a group whose only log is a newcomer's
 
-Reports: none. Harm: hang. State: partly fixed.
+Reports: none. Harm: hang. State: fixed.
 
 **Found by** a reviewer of the fixes for forces.
 
@@ -12,15 +12,13 @@ Reports: none. Harm: hang. State: partly fixed.
 If those voters are odd in number, each of its majorities includes one of theirs, so no voter that is out of reach can lead beside it. Assuming the wanted voters, as was first proposed, gives two leaders.
 A newcomer that has never restarted obeys the order too, and stays admitted.
 
-**What is left.** The log has an even number of voters while two replicas of a group move at once, from the first one's promotion until an old voter's removal. With voters 1 to 4, newcomer 5 could win with 1 and 2, while 3, out of reach and with the removal of 1 in its log, wins with 4.
-So it does not stand then. A safe way would have to copy its log to a voter without a leader, which was not built.
+The log has an even number of voters while two replicas of a group move at once, from the first one's promotion until an old voter's removal. With voters 1 to 4, newcomer 5 could win with 1 and 2, while 3, out of reach and with the removal of 1 in its log, wins with 4.
+So could another newcomer. It therefore stands only if every other member has told it of a shorter log, or of the same log and a higher id. No voter's log reaches the order's floor, so none of them can be elected.
 
-**Cost.** Such a group starts 4.5 s after the order. The newcomer now [raises the order's floor](a-force-passes-over-a-newcomer.md).
+**Cost.** Such a group starts 4.5 s after the order. With an even number of voters, all its members must run, if only with empty disks. The newcomer now [raises the order's floor](a-force-passes-over-a-newcomer.md).
 
 **Test.** `ForcingTest.aGroupStartsThoughItsOnlyLogIsANewcomers`, `suchAGroupFinishesItsMoveThoughTheNewcomerRestartsAtAnyMoment`, `oneOfTwoNewcomersThatHaveRunOnStartsTheGroup` and the simulation's `ForcingTest.aGroupGoesOnFromItsNewcomerWhenAllVotersHaveLostTheirDisks` failed before the fix.
 `aNewcomerDoesNotLeadBesideAVoterThatItCannotReach` fails if the wanted voters are assumed. 1,500 random runs with one or two newcomers, hidden voters, cuts, restarts and more forces lost nothing, and all ended their moves.
-`soDoesTheSecondIfTheFirstHasJustGotItsVote` is expected to fail. The Spin models have no forces.
+`soDoesTheSecondIfTheFirstHasJustGotItsVote` was the expected failure for an even number of voters. It and two more stories of that case failed before its fix, which was not tried in random runs or on real servers. The Spin models have no forces.
 
 **Review.** A tester emptied the disks of all voters on real servers as soon as the newcomer had applied its first entries, once with three replicas and once with one. Both times the newcomer took a vote after the force, and all 50 commits were kept. Two newcomers, and voters out of reach, were only read.
-
-**For users.** If two replicas of a group are moving, and all voters lose their data just after the first newcomer has got its vote, `force-rejoin` cannot start the group from the second one's copy; it starts only once that server's folder has been emptied.

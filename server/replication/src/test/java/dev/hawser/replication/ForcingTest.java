@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A force starts its group, and loses no more than it must. The history fails a story that loses a command. */
 class ForcingTest {
@@ -456,9 +455,6 @@ class ForcingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-force-cannot-start-from-a-newcomer.md",
-            withExceptions = AssertionError.class)
     void soDoesTheSecondIfTheFirstHasJustGotItsVote() {
         var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
         addLearners(cluster, List.of(3, 4, 5), 4, 5);
@@ -470,6 +466,54 @@ class ForcingTest {
         cluster.forceAll();
 
         cluster.commit(1);
+    }
+
+    /** Server 3 might have a log without server 1, and win with server 4, while the newcomer wins with servers 1 and 2. */
+    @Test
+    void thatNewcomerWaitsUntilEveryVoterRunsIfOnlyWithAnEmptyDisk() {
+        var cluster = new Cluster(1, 5, 3, 1, ReplicationSettings.tiny()).start();
+        addLearners(cluster, List.of(3, 4, 5), 4, 5);
+        cluster.awaitLeader().replica().moveTowards(List.of(3, 4, 5));
+        cluster.runMillis(200);
+        cluster.nodes().subList(0, 4).forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.node(3).crash();
+        cluster.runMillis(1_000);
+
+        cluster.force(1, 2, 4, 5);
+        cluster.runMillis(10_000);
+        assertThat(cluster.node(5).status().leader()).isZero();
+
+        cluster.node(3).start();
+        cluster.runMillis(1_000);
+        cluster.forceAll();
+        cluster.commit(1);
+        cluster.moveTo(0, List.of(3, 4, 5));
+    }
+
+    /** Each could win with two of the four voters. */
+    @Test
+    void onlyOneOfTwoNewcomersStandsAmongFourVoters() {
+        var cluster = new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start();
+        List<Integer> wanted = List.of(4, 5, 6);
+        addLearners(cluster, wanted, 4, 5);
+        for (int step = 0; step < 2; step++) {
+            cluster.awaitLeader().replica().moveTowards(wanted);
+            cluster.runMillis(500);
+        }
+        assertThat(cluster.node(6).status().voters()).containsExactlyInAnyOrder(1, 2, 3, 4);
+        cluster.nodes().subList(0, 4).forEach(node -> node.restartWith(new MemoryDisk()));
+        cluster.runMillis(1_000);
+
+        cluster.forceAll();
+        cluster.runMillis(500);
+        cluster.network().drop(packet -> packet.from() % 2 != packet.to() % 2);
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.node(6).status().leader()).isZero();
+        cluster.commit(5);
+        cluster.network().heal();
+        cluster.moveTo(0, wanted);
+        cluster.commit(5);
     }
 
     /** Only server 3 gets the order, and then the sound replicas find each other again. */

@@ -83,9 +83,10 @@ final class Force {
     }
 
     void onAnswer(int from, Message.Holding holding) {
-        seen.merge(from, holding.last(), Position::max);
         if (holding.isStarting()) {
             quietSinceMicros = context.listenedMicros();
+        } else {
+            seen.merge(from, holding.last(), Position::max);
         }
     }
 
@@ -137,7 +138,7 @@ final class Force {
             inquire(participant);
             if (quietMicros >= INCOMPLETE_TIMEOUTS * timeoutMicros) {
                 ordered = false;
-                assumeVoters(participant, participant.voters());
+                joinVoters(participant);
             }
             return List.of();
         }
@@ -170,7 +171,7 @@ final class Force {
             // in common.
             assumeVoters(participant, wanted);
         } else if (takesAVote) {
-            assumeVoters(participant, participant.voters());
+            joinVoters(participant);
         }
         // The replica keeps the order until the directory, which may be stopped too, has said who should vote.
         ordered = wanted.isEmpty();
@@ -187,7 +188,7 @@ final class Force {
 
     private void inquire(Participant participant) {
         Set<Integer> others = new TreeSet<>(holders);
-        others.addAll(participant.voters());
+        others.addAll(participant.members());
         others.remove(context.self);
         others.forEach(server -> context.send(server, new Message.Inquiry()));
     }
@@ -205,16 +206,34 @@ final class Force {
     }
 
     /**
-     * Tells whether this replica has the best log but no vote, and no voter has a log that the order lets anybody back. The voters must be
-     * odd in number. A majority of them and this replica then includes a majority of them alone, so one that is out of reach cannot lead
-     * beside it.
+     * Tells whether this replica has the best log but no vote, and no voter has a log that the order lets anybody back.
      */
     private boolean mayJoinEmptiedVoters(Participant participant) {
         List<Integer> voters = participant.voters();
         return !voters.contains(context.self)
-                && voters.size() % 2 == 1
                 && hasBestLog(participant)
                 && bestSeenOn(voters).isBefore(leastAccepted());
+    }
+
+    /**
+     * If the voters are odd in number, a majority of them and this replica includes a majority of them alone, so one that is out of reach
+     * cannot lead beside it. Otherwise there must be no other candidate.
+     */
+    private void joinVoters(Participant participant) {
+        if (participant.voters().size() % 2 == 1 || isOnlyCandidate(participant)) {
+            assumeVoters(participant, participant.voters());
+        }
+    }
+
+    /** Tells whether all other members have told of shorter logs. Of two newcomers with the same log, the one with the lower id stands. */
+    private boolean isOnlyCandidate(Participant participant) {
+        Position own = participant.last();
+        return participant.members().stream()
+                .filter(member -> member != context.self)
+                .allMatch(member -> {
+                    Position theirs = seen.get(member);
+                    return theirs != null && (theirs.isBefore(own) || (theirs.equals(own) && context.self < member));
+                });
     }
 
     private Position bestSeenOn(Collection<Integer> servers) {
