@@ -85,6 +85,11 @@ record GroupServices(
         }
 
         @Override
+        public void holdBack(boolean isHeldBack) {
+            store.holdBack(isHeldBack);
+        }
+
+        @Override
         public boolean awaitsDirectory() {
             return store.awaitsDirectory();
         }

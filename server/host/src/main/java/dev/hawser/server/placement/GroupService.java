@@ -25,6 +25,9 @@ public interface GroupService {
     /** Takes the directory's shares, by a version that is no older than the replica's start. */
     default void learn(Shares shares) {}
 
+    /** Says whether a store must serve nobody, though it may lead. */
+    default void holdBack(boolean isHeldBack) {}
+
     /** Tells whether a store leads, and serves nobody until the directory has been read in its term. */
     default boolean awaitsDirectory() {
         return false;

@@ -241,6 +241,11 @@ final class ReplicaSupervisor {
     /** The server's own copy of the directory may be as old as the replica's files, so the first word is a fresh one. */
     void passOnFloor() {
         Directory directory = control.copy().latest();
+        if (directory != null && !closed) {
+            // Until the directory knows of its first leader, an added group could start again from empty disks.
+            GroupEntry entry = directory.layout().group(group);
+            service.holdBack(entry.addedIn() != 0 && !entry.led());
+        }
         if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 hasReadAfresh = true;

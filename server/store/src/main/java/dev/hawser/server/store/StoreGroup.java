@@ -54,6 +54,7 @@ public final class StoreGroup {
     private long denials;
     private long droppedBytesOfEarlierStates;
     private long countDataAtMicros = Long.MIN_VALUE;
+    private boolean isHeldBack;
 
     /** Makes a replica of a group that judges only ids born after the given time by itself. */
     public StoreGroup(
@@ -96,7 +97,7 @@ public final class StoreGroup {
                 context.sendToReplica(
                         server,
                         new ToGroup.Version(ask.request(), context.roster().risingVersion()));
-            } else if (leader != null) {
+            } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
             }
         });
@@ -108,6 +109,11 @@ public final class StoreGroup {
                                 context.group(),
                                 gauge.sample(context.nowMicros(), state.settled(), state.ages(), canIdsBeResolved())));
         tidying = context.loop().every(context.paths().silence().microsOf(TIDY_PERIOD_TICKS), this::tidy);
+    }
+
+    /** Says whether it must serve nobody, though it may lead. */
+    public void holdBack(boolean isHeldBack) {
+        this.isHeldBack = isHeldBack;
     }
 
     /** Takes the directory's shares, by a version that is no older than this replica's start. */

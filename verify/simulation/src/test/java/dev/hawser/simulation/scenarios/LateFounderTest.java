@@ -2,6 +2,16 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Command;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.bytes.ByteReader;
+import java.util.List;
+import dev.hawser.checker.history.ListId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.world.Dice;
@@ -61,6 +71,51 @@ class LateFounderTest {
 
         assertThat(operator.status().groups().get(2).leader()).isZero();
         assertThat(operator.status().groups().get(1).leader()).isPositive();
+    }
+
+    /** No witness is heard, as after a power cut before any has saved what it saw. */
+    @Test
+    void anAddedGroupConfirmsNothingWhileTheDirectoryWouldLetItStartFromEmptyDisks() {
+        var story = new Scenario(1, 2, 1);
+        var operator = new Operator(story);
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskKept);
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> !holdsASettle(to, parcel));
+        operator.order("grow", Order.forGroups(2));
+        operator.order("move", Json.read("{\"share\": \"share0\", \"group\": 2}", Order.class));
+        story.passMillis(3_000);
+        List<ListId> lists = story.newLists(List.of("share0"));
+        story.append(story.connect(), lists);
+
+        SimulatedServer holder =
+                story.cluster.server(operator.status().groups().get(2).leader());
+        holder.swapDisk(new SimulatedDisk(new Dice(2)));
+        mend.run();
+        holder.start();
+        story.passMillis(10_000);
+
+        assertThat(operator.status().problems()).isEmpty();
+        assertThat(story.length(story.connect(), lists.get(0))).isOne();
+        assertThat(operator.status().groups().get(2).shares()).isOne();
+    }
+
+    private static boolean holdsASettle(Mailbox to, byte[] parcel) {
+        if (to.kind() != Mailbox.Kind.GROUP || to.number() != Directory.GROUP) {
+            return false;
+        }
+        var in = new ByteReader(parcel);
+        // The sender's time, which in a parcel that was passed on follows its id.
+        if (in.readLong() < 0) {
+            in.skip(Long.BYTES);
+        }
+        while (in.hasMore()) {
+            in.skip(Long.BYTES);
+            Bookmark.read(in);
+            in.readVarint();
+            if (Command.read(in) instanceof Command.Settle) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Server 3 tells the directory that it starts its replica, hears nothing from the others, and loses power. */
