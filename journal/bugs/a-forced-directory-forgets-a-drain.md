@@ -22,7 +22,7 @@ So a lost group's number can be used again. Recalling an added group was rejecte
 A store with a replica of group 0 now recalls its moves too. Which entry is further on is told by floors and holders, and no longer by the count of moves. And where `status` offers to force a group that has not been heard, it says to start all sound stores first.
 
 It costs the room for a second copy of the data folder, until an operator removes it. The folder has new files, and the log a state that says that a group is forgotten. A store that a force has stopped now takes that force's side at any restart, if it can.
-`theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn` was the expected failure, and `ForgottenDrainTest` has five more stories. One cuts the power before each change to the disk.
+`theOtherGroupsOfAStoreThatHasFoundedALostOneGoOn` was the expected failure, and `ForgottenDrainTest` has five more stories. One cuts the power before each of the first 70 changes to the disk. On real servers, a force that had lost two added groups and a drain of group 0 kept all commits of the other groups, and the numbers were used again.
 
 By reading, a store must wait for an operator in two cases. In one, a group has gone on without it, and has moved other replicas but still names this one. A drain of the store then lets it keep its other groups.
 In the other, an operator has removed a server to which the lost versions had moved the group. That group must be forced, after which the store gives up its replica.

@@ -10,6 +10,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** Each ledger keeps the highest birth that it has fenced. Once the directory has been forced, each of its leaders asks group 1 for that, through its log, and fences it before it adds a group. So an answer that has been given holds whatever the clocks say.
 The leader fences its own present too. That alone covers a resolution which passed the directory before the force, and reaches group 1 only after the question. Its gateway would have to stand still for the whole force.
+A restore also asks whether any id has been fenced. By reading, a lost fence cannot mislead it: every force skips ids for shares, and a cluster that has used any refuses a restore.
 
 **Cost.** After a force of the directory, groups can be added only while group 1 has a leader, and that takes one repeat longer. `AskFenced` between servers is new, and a group's checkpoint has one more number.
 

@@ -16,4 +16,4 @@ A force whose leader is a holder, as most of its voters are, still wins over the
 
 **Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out.
 
-**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure.
+**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure. The tester's two stories on real servers, run once each, now keep the count at 302.
