@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.directory.copy.Changeover;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -19,6 +18,7 @@ import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.Secret;
+import dev.hawser.server.directory.copy.Changeover;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
@@ -105,7 +105,8 @@ public final class Server {
     private volatile boolean ready;
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
-    private Server(ServerSettings settings, World world, Authenticator authenticator, @Nullable Changeover changeover) throws IOException {
+    private Server(ServerSettings settings, World world, Authenticator authenticator, @Nullable Changeover changeover)
+            throws IOException {
         settings.requireInOrder();
         Member self = settings.self();
         heap = new Heap(

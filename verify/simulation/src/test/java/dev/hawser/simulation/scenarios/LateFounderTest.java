@@ -2,20 +2,20 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
-import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.admin.Json;
-import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.Command;
-import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.kernel.bytes.ByteReader;
-import java.util.List;
-import dev.hawser.checker.history.ListId;
-import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LateFounderTest {

@@ -2,16 +2,16 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
-import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
@@ -71,7 +71,8 @@ class RivalOfARecalledDrainTest {
 
         rivals = forced.stream().map(story.cluster::server).toList();
         List<String> hosts = rivals.stream().map(SimulatedServer::host).toList();
-        Predicate<String> isOld = host -> hosts.contains(host) || host.equals(story.gateway().host());
+        Predicate<String> isOld =
+                host -> hosts.contains(host) || host.equals(story.gateway().host());
         Runnable mend = story.cluster.network().partition(isOld, isOld.negate().and(SimulatedServer::isServer));
         story.gateway().swapDisk(copies.get(story.gateway().id() - 1));
         startAndForce(rivals, List.of(3));

@@ -1,6 +1,5 @@
 package dev.hawser.server.directory.copy;
 
-import java.util.Objects;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -12,6 +11,7 @@ import dev.hawser.server.directory.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
