@@ -85,6 +85,7 @@ public final class Placer {
     private @Nullable Situation inOrder;
     private boolean submitting;
     private boolean planning;
+    private boolean hasBegunStep;
     private long nextPlanMicros = Long.MIN_VALUE;
 
     /** Makes a placer that leaves the planning by load to the slow loop. */
@@ -160,8 +161,12 @@ public final class Placer {
             nextPlanMicros = nowMicros() + REST_AFTER_CALL_OFF_MICROS;
         }
         movingShares.removeIf(ordered -> !isMoving(directory.shares().get(ordered.share)));
+        if (!layout.balancing() && !hasBegunStep) {
+            unsent.clear();
+        }
         if (!unsent.isEmpty() && !(unsent.element() instanceof Command.MoveShare)) {
-            // This is the second half of a trade, without which the planner would take back the first.
+            // The second half of a trade comes first, or the planner would take back the first.
+            hasBegunStep = true;
             submit(unsent.remove());
             return;
         }
@@ -211,6 +216,7 @@ public final class Placer {
         Layout layout = Objects.requireNonNull(control.copy().latest()).layout();
         if (step.isPresent() && layout.equals(plannedFor) && !submitting) {
             note(step.get());
+            hasBegunStep = false;
             unsent.addAll(step.get().commands());
         } else if (step.isEmpty()) {
             nextPlanMicros = nowMicros() + Demand.THIRD * settings.periodMicros();

@@ -115,6 +115,30 @@ class BalanceTest {
         assertThat(entries()).isNotEqualTo(before);
     }
 
+    @Test
+    void aGrowthThatHasJustBeenPlannedDoesNotBeginOnceBalancingIsOff() {
+        shares.forEach(this::keepBusy);
+        IntStream.range(0, 3).forEach(i -> story.cluster.addServer(true, false).start());
+        story.cluster.awaitReady();
+        for (int millis = 0; !hasPlannedGrowth(); millis += 5) {
+            assertThat(millis).isLessThan(30_000);
+            story.passMillis(5);
+        }
+
+        admin("stop-balancing");
+        int groups = status().groups().size();
+        story.passMillis(2_000);
+
+        assertThat(status().groups()).hasSize(groups);
+    }
+
+    private boolean hasPlannedGrowth() {
+        return IntStream.rangeClosed(1, 6)
+                .mapToObj(id -> story.await(story.cluster.server(id).report()))
+                .flatMap(report -> report.placement().steps().stream())
+                .anyMatch(step -> step.description().startsWith("Growing"));
+    }
+
     private void keepBusy(String share) {
         Writer writer = newWriter(share);
         writer.repeat("add", tx -> writer.share(share).counter("n").add(tx, 1));
