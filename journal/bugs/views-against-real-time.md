@@ -43,7 +43,7 @@ Only stopping X or Y would do, which 1 forbids. The clocks were in step until th
 
 *A `resolve`* did not know the groups of the commit that it found. So on a side it could report one that also wrote in a group that was left out, which warned nobody. A view of that group and a third then went wrong, if
 those two could not hear each other either, a clock leapt, and the view's gateway was over a second late and passed nothing on. The ledger now keeps the groups of a commit that spans several, and a `resolve` waits as a verdict does.
-That costs such an outcome 3 bytes more than its 11 for two groups, and a byte for each further one (two above group 127). An outcome in one group costs no more. A block of the ledger now counts its real length, as one wide commit can overfill it.
+That costs such an outcome 3 bytes more than its 11 for two groups, and a byte for each further one (two above group 127). An outcome in one group costs no more. With every commit in three groups, checkpoints of little but outcomes grew by two fifths. A block of the ledger now counts its real length, as one wide commit can overfill it.
 While half of the stores are away, a commit that spanned a lost group may now resolve as unknown until they return. Checkpoints and the message `Fenced` have changed.
 
 *What is left to try.* The developer of that fix broke it with the same story. If a call on the third side merely *reads* what the commit wrote there, and returns, the same view follows. The commit itself has then been reported to nobody, but it precedes the call that read it.
