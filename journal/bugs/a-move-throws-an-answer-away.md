@@ -1,6 +1,6 @@
 # A move to another gateway threw away an answer that was on its way
 
-Reports: none. Harm: broken promise. State: fixed.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the simulation, when another change drew one more random number. A tester of the first fix found the second cause.
 
@@ -10,14 +10,21 @@ Reports: none. Harm: broken promise. State: fixed.
 
 Second, a call that began during the move waited for the new session, and was then sent as long as a tenth of its deadline was left. That may be less than a round trip. A second run of a body had the same margin.
 
-**Fix.** In both clients, a process that is asked to move lets the candidate's pulse pass while an attempt is unanswered that has less time left than a move may take, which is about nine round trips. It looks again at the next pulse.
-Before a planned stop it lets only four pass, so as not to hold the stop up. From the second on it sends no new attempts, so those under way have three quarters of a second for their answers. One that takes longer still is left behind, as if the connection had broken.
+**Fix.** In both clients, a process that is asked to move lets the candidate's pulse pass while a call awaits its answer, or the sight of its commit, and has less time left than a move may take, which is about nine round trips. It looks again at the next pulse.
+Before a planned stop it lets only four pass, so as not to hold the stop up. From the second on it sends no new attempts, and it moves as soon as those under way have ended. One that takes over three quarters of a second is left behind, as if the connection had broken.
 
-A call that has waited is sent only while a round trip is left beyond that margin, or two if it has waited for a session, whose own round trip is not known yet. Otherwise it is refused, and is known not to have been applied.
+A call that has waited is sent only while a round trip is left beyond that margin. After a move, that is the round trip which was measured to the candidate. Otherwise the call is refused, and is known not to have been applied.
+Two round trips were tried, and so was holding calls back until the next pulse. On real processes both refused calls that would have committed, also some with a deadline of 600 ms.
+
+*What is left.* A move still takes a dial, in which nothing is sent. So a call whose deadline is shorter than that is refused. One that is sent just after it has little to spare, and is unknown if the new gateway is slow with its first answers. To close that, the old session would have to carry attempts until the new one has begun.
+
+The tester's story was run again, with 10 stops, a round trip of 80 ms, and all processes on three cores. Of about 2,100 calls of each client with a deadline of 300 ms, Java had 5 unknown and 1 refused, against 3 and 0 with the first fix alone. TypeScript had 2 and 13, against 10 and 0. So only the simulation shows a gain for Java. No call with a deadline of 600 ms failed, and every counter matched.
 
 **Cost.** A move may come later, by up to a second before a planned stop. A process that always has such an attempt under way declines a referral after ten seconds, and stays.
-Before a planned stop, its calls wait about a quarter of a second longer. A call whose deadline is shorter than the move is refused, and so are a few that would just have committed.
+Before a planned stop, its calls wait about a round trip longer. A few calls are refused that would just have committed.
 
-**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
+**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. The one for the rest is an expected failure. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
 
 **Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.
+
+**For users.** When a process moves to another gateway, for a planned stop or to even out the load, a transaction whose deadline is only a few round trips may be refused, or get an unknown outcome, which resolves as usual.

@@ -146,6 +146,9 @@ test('if the next pulse finds such an answer under way too, new attempts wait fo
   expect(connection.isReadyForAttempts).toBe(false);
 
   calls.areUrgent = false;
+  connection.onCallEnded();
+  await pass(1);
+  expect(first.isOpen).toBe(false);
   await pass(500);
   expect(present()).not.toBe(first.host);
   expect(connection.isReadyForAttempts).toBe(true);

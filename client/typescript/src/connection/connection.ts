@@ -109,6 +109,7 @@ export class Connection {
       heldShares: () => listener.heldShares().shares,
       unavailableShares: () => this.#unavailable,
       dialTicks: () => this.#dialTicks(),
+      expectRoundTrip: (ms) => void (this.probes.expectedMs = ms),
       awaitsUrgentAnswer: () => listener.awaitsUrgentAnswer(),
       send: (message) => this.send(message),
       switchTo: (url, why, wasAsked) => this.#switchTo(url, why, wasAsked),
@@ -124,6 +125,10 @@ export class Connection {
   /** Whether there is a session that is not about to be left, and the cluster's time is known well enough to send a new id. */
   get isReadyForAttempts(): boolean {
     return this.isUp && !this.#chooser.isLeaving && this.clusterTime.askedAt.elapsedMs() <= OLDEST_NEWS_OF_TIME_MS;
+  }
+
+  onCallEnded(): void {
+    this.#chooser.onCallEnded();
   }
 
   /** Whether what the process knows of the cluster may be from before a pause of its own. */

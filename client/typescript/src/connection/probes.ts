@@ -6,6 +6,8 @@ const REMEMBERED = 256;
 export class Probes {
   /** The recent time to the gateway and back. */
   roundTripMs = 0;
+  /** The round trip to the gateway that the process has moved to, until a probe is answered there. */
+  expectedMs = 0;
 
   readonly #sentAt = new Map<number, Moment>();
   #latest = 0;
@@ -17,6 +19,11 @@ export class Probes {
   /** The least of the last few round trips, which a stall does not change. */
   get leastRoundTripMs(): number {
     return this.#lastRoundTripsMs.length === 0 ? 0 : Math.min(...this.#lastRoundTripsMs);
+  }
+
+  /** The round trip of what is sent next, which just after a move may be longer than the last few. */
+  get nextRoundTripMs(): number {
+    return Math.max(this.leastRoundTripMs, this.expectedMs);
   }
 
   get msSinceLatest(): number {
@@ -47,6 +54,7 @@ export class Probes {
   onAnswered(probe: number): void {
     const sampleMs = this.sentAt(probe)?.elapsedMs();
     if (sampleMs === undefined) return;
+    this.expectedMs = 0;
     this.#latestAnswered = Math.max(this.#latestAnswered, probe);
     this.#quickestMs = Math.min(this.#quickestMs, sampleMs);
     this.#lastRoundTripsMs = [...this.#lastRoundTripsMs.slice(-2), sampleMs];

@@ -39,6 +39,7 @@ export interface Traveller {
   unavailableShares(): ReadonlySet<number>;
   /** How much longer than on a fast network it takes to be welcomed. */
   dialTicks(): number;
+  expectRoundTrip(ms: number): void;
   awaitsUrgentAnswer(): boolean;
   send(message: ToGateway): void;
   switchTo(url: string, why: string, wasAsked: boolean): void;
@@ -50,6 +51,8 @@ interface Search {
   readonly candidates: Set<Session>;
   ticks: number;
   probes: number;
+  probedAtMs: number;
+  roundTripMs: number;
   betterPulses: number;
   pulsesLetPass: number;
   leavingUntilTicks: number;
@@ -63,6 +66,7 @@ interface Search {
  */
 export class RouteChooser {
   readonly #searches = new Map<Reason, Search>();
+  #answerTimer: ReturnType<typeof setTimeout> | undefined;
   #ticks = 0;
   #trustsUntilTick = 0;
   #declinesUntilTick = 0;
@@ -84,6 +88,18 @@ export class RouteChooser {
   get isLeaving(): boolean {
     const search = this.#searches.get('notice');
     return search !== undefined && search.ticks < search.leavingUntilTicks;
+  }
+
+  /** The calls that are held back must not wait for the next pulse. Many may end together, so they are looked at once. */
+  onCallEnded(): void {
+    if (!this.isLeaving) return;
+    this.#answerTimer ??= setTimeout(() => {
+      this.#answerTimer = undefined;
+      const search = this.#searches.get('notice');
+      const [candidate] = search?.candidates ?? [];
+      if (search && candidate && this.isLeaving && !this.traveller.awaitsUrgentAnswer())
+        this.#switchTo(search, candidate);
+    });
   }
 
   onHeard(): void {
@@ -189,7 +205,15 @@ export class RouteChooser {
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
     const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0, leavingUntilTicks: 0 };
-    const search = { reason, unasked, candidates: new Set<Session>(), onlyAsks, ...counts };
+    const search = {
+      reason,
+      unasked,
+      candidates: new Set<Session>(),
+      onlyAsks,
+      probedAtMs: 0,
+      roundTripMs: 0,
+      ...counts,
+    };
     this.#searches.set(reason, search);
     this.#askNext(search);
   }
@@ -236,6 +260,8 @@ export class RouteChooser {
 
   #onMessage(search: Search, candidate: Session, message: ToProcess): void {
     candidate.silentTicks = 0;
+    if (message.kind === 'pulse' && message.probe === search.probes)
+      search.roundTripMs = performance.now() - search.probedAtMs;
     if (message.kind === 'goodbye' || message.kind === 'closing') {
       this.#drop(search, candidate);
     } else if (message.kind === 'welcome') {
@@ -275,16 +301,18 @@ export class RouteChooser {
   }
 
   #probe(search: Search, candidate: Session): void {
+    search.probedAtMs = performance.now();
     candidate.send(encode({ kind: 'probe', number: ++search.probes }));
   }
 
   #drop(search: Search, candidate: Session): void {
     candidate.close();
     search.candidates.delete(candidate);
+    search.leavingUntilTicks = 0;
     this.#askNext(search);
   }
 
-  #switchTo({ reason }: Search, candidate: Session): void {
+  #switchTo({ reason, roundTripMs }: Search, candidate: Session): void {
     // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
     if (
       reason === 'referral' &&
@@ -292,7 +320,9 @@ export class RouteChooser {
     ) {
       this.#declinesUntilTick = this.#ticks + REFERRAL_REST_TICKS;
     }
-    this.traveller.switchTo(candidate.url, REASONS[reason], reason === 'notice' || reason === 'referral');
+    const wasAsked = reason === 'notice' || reason === 'referral';
+    if (wasAsked) this.traveller.expectRoundTrip(roundTripMs);
+    this.traveller.switchTo(candidate.url, REASONS[reason], wasAsked);
   }
 
   #giveUp({ reason }: Search): void {

@@ -111,6 +111,7 @@ export class Calls {
       return outcome;
     } finally {
       this.#byId.delete(call.id);
+      this.connection.onCallEnded();
       if (!call.hasSent) await this.#breather.afterUnsentCall();
     }
   }

@@ -111,6 +111,12 @@ public final class Connection {
         return isUp() && (chooser == null || !chooser.isLeaving());
     }
 
+    public void onCallEnded() {
+        if (chooser != null) {
+            chooser.onCallEnded();
+        }
+    }
+
     public boolean isCongested() {
         return session != null && session.isCongested();
     }
@@ -499,7 +505,7 @@ public final class Connection {
         /** Tells whether the process has no share yet. */
         boolean holdsNothing();
 
-        /** Tells whether some attempt is unanswered whose deadline might pass before another session could ask again. */
+        /** Tells whether some call awaits an answer, or the sight of its commit, that another session might bring too late. */
         boolean awaitsUrgentAnswer();
 
         /** A session has begun. Nothing that was sent before is known to it. */

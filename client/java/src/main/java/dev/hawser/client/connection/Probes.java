@@ -14,6 +14,9 @@ public final class Probes {
     private long answered;
     private long latestAnswered;
 
+    /** The round trip to the gateway that the process has moved to, until a probe is answered there. */
+    private long expectedMicros;
+
     /** The quickest round trip of this session. */
     private long quickestMicros = Long.MAX_VALUE;
 
@@ -32,6 +35,15 @@ public final class Probes {
         return latestAnswered > number;
     }
 
+    void expectRoundTrip(long micros) {
+        expectedMicros = micros;
+    }
+
+    /** Returns the round trip of what is sent next, which just after a move may be longer than the last few. */
+    public long nextRoundTripMicros() {
+        return Math.max(roundTripMicros(), expectedMicros);
+    }
+
     void onWelcome() {
         quickestMicros = Long.MAX_VALUE;
     }
@@ -46,6 +58,7 @@ public final class Probes {
 
     void onAnswered(long number, long nowMicros) {
         latestAnswered = Math.max(latestAnswered, number);
+        expectedMicros = 0;
         Moment sent = sentAt(number);
         if (sent != null) {
             quickestMicros = Math.min(quickestMicros, nowMicros - sent.monotonicMicros());

@@ -49,6 +49,7 @@ final class RouteChooser {
     private final Session present;
     private final Memory memory;
     private final Alarm silenceAlarm;
+    private final Alarm answerAlarm;
     private final Map<Reason, Search> searches = new EnumMap<>(Reason.class);
     private long heardAtMicros;
     private @Nullable Long unansweredSinceMicros;
@@ -74,6 +75,7 @@ final class RouteChooser {
         this.memory = memory;
         heardAtMicros = loop.nowMicros() - tuning.silence().lookAroundMicros();
         silenceAlarm = new Alarm(loop, this::onSilence);
+        answerAlarm = new Alarm(loop, this::leaveIfAnswered);
     }
 
     /** Notes that the present gateway owes an answer. */
@@ -144,6 +146,20 @@ final class RouteChooser {
         return search != null && search.ticks < search.leavingUntilTicks;
     }
 
+    /** The calls that are held back must not wait for the next pulse. */
+    void onCallEnded() {
+        if (isLeaving()) {
+            answerAlarm.ringBy(loop.nowMicros());
+        }
+    }
+
+    private void leaveIfAnswered() {
+        Search search = searches.get(Reason.NOTICE);
+        if (search != null && isLeaving() && !connection.awaitsUrgentAnswer()) {
+            search.switchTo(search.candidates.get(0));
+        }
+    }
+
     void tick() {
         List.copyOf(searches.values()).forEach(Search::tick);
         if (!outOfTouch.isEmpty() && !searches.containsKey(Reason.OUT_OF_TOUCH) && connection.isUp()) {
@@ -190,6 +206,7 @@ final class RouteChooser {
     }
 
     void close() {
+        answerAlarm.cancel();
         silenceAlarm.cancel();
         List.copyOf(searches.keySet()).forEach(this::end);
     }
@@ -265,6 +282,8 @@ final class RouteChooser {
         private final List<Session> candidates = new ArrayList<>();
         private int ticks;
         private long probes;
+        private long probedAtMicros;
+        private long roundTripMicros;
         private int betterPulses;
         private int pulsesLetPass;
         private int leavingUntilTicks;
@@ -330,6 +349,9 @@ final class RouteChooser {
 
         @Override
         public void onMessage(Session candidate, ToProcess message) {
+            if (message instanceof ToProcess.Pulse pulse && pulse.probe() == probes) {
+                roundTripMicros = loop.nowMicros() - probedAtMicros;
+            }
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
             } else if (message instanceof ToProcess.Welcome) {
@@ -358,6 +380,7 @@ final class RouteChooser {
         public void onLost(Session candidate, String why) {
             candidate.close();
             candidates.remove(candidate);
+            leavingUntilTicks = 0;
             askNext();
         }
 
@@ -383,6 +406,7 @@ final class RouteChooser {
         }
 
         private void probe(Session candidate) {
+            probedAtMicros = loop.nowMicros();
             candidate.send(new ToGateway.Probe(++probes).encode());
         }
 
@@ -393,6 +417,7 @@ final class RouteChooser {
                 memory.declinesUntilMicros = loop.nowMicros() + tuning.referralRestMicros();
             }
             if (reason == Reason.NOTICE || reason == Reason.REFERRAL) {
+                connection.probes().expectRoundTrip(roundTripMicros);
                 connection.moveAsAsked(candidate.address(), reason.text);
             } else {
                 connection.switchTo(candidate.address(), reason.text);

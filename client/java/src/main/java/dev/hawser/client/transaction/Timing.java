@@ -70,10 +70,9 @@ final class Timing {
         return leftMicros <= 0 || (!hasNotWaited && leftMicros <= neededForAnswerMicros());
     }
 
-    /** The margin of a short deadline may be less than the link alone takes. A new session's round trip is not known yet. */
+    /** The margin of a short deadline may be less than the link alone takes. */
     private long neededForAnswerMicros() {
-        long linkMicros =
-                (hasWaitedForSession ? 2 : 1) * calls.connection.probes().roundTripMicros();
+        long linkMicros = calls.connection.probes().nextRoundTripMicros();
         return Math.min(calls.answerMicros(), marginMicros() + linkMicros);
     }
 

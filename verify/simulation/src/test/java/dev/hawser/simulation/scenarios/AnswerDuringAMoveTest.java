@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -66,6 +67,39 @@ class AnswerDuringAMoveTest {
         story.passMillis(1_000);
 
         assertThat(calls).noneMatch(call -> call.getNow(null) instanceof Outcome.Unknown);
+    }
+
+    @Test
+    void aPlannedStopHoldsABusyProcessBackSoBrieflyThatCallsOfSevenRoundTripsAllCommitInView() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(560));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
+    void aPlannedStopFailsNoCallWhoseDeadlineIsShorterThanAMove() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
+    }
+
+    private void assertAllCommitInViewDuringAStop(Duration deadline) {
+        Writer writer =
+                crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
+        moveAway();
+        story.passMillis(5_000);
+        List<CompletableFuture<Outcome<Void>>> calls = new ArrayList<>();
+
+        gateway.stop();
+        for (int i = 0; i < 100; i++) {
+            calls.add(writer.client.hawser().runAsync(HASTY.withDeadline(deadline), tx -> {
+                writer.share("share0").counter("n").add(tx, 1);
+            }));
+            story.passMillis(20);
+        }
+        story.passMillis(1_000);
+
+        assertThat(isAtTheGateway(writer)).isFalse();
+        assertThat(calls)
+                .map(call -> call.getNow(null))
+                .allMatch(outcome -> outcome instanceof Outcome.Committed<?> committed && committed.inView());
     }
 
     @Test
