@@ -209,8 +209,13 @@ final class StatusDigest {
                         "gateway %d cannot reach groups %s, so their shares are unavailable to its processes. Check its network"
                                 .formatted(server.id(), outOfReach));
             }
+            boolean isStarting = reply != null
+                    && server.member().store()
+                    && !reply.report().ready()
+                    && reply.report().diskFailure() == null
+                    && !forked.contains(server.id());
             List<Integer> behind = groups.stream()
-                    .filter(group -> group.isFarBehind(server.id()))
+                    .filter(group -> group.isFarBehind(server.id()) || (isStarting && group.awaitsStartOn(server.id())))
                     .map(group -> group.entry.number())
                     .toList();
             if (!behind.isEmpty()) {

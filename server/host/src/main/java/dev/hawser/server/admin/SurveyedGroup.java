@@ -126,6 +126,15 @@ final class SurveyedGroup {
                                         .ready()));
     }
 
+    /** Tells whether the leader counts on a voter that its server has not started, as one with an empty disk at first has not. */
+    boolean awaitsStartOn(int server) {
+        ReplicaReport leading = byServer.get(leader);
+        return leading != null
+                && !byServer.containsKey(server)
+                && entry.wanted().contains(server)
+                && leading.status().voters().contains(server);
+    }
+
     GroupStatus status(Shares shares) {
         long best = byServer.values().stream()
                 .mapToLong(replica -> replica.status().appliedIndex())

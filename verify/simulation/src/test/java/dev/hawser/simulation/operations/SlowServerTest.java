@@ -48,6 +48,23 @@ class SlowServerTest {
     }
 
     @Test
+    void statusNamesAnEmptiedServerThatHasYetToStartItsReplicas() {
+        site.settle();
+        site.crash(3);
+        site.wipe(3);
+        site.runFor(5);
+
+        site.start(3);
+        site.process(3).stall("disk-chores", Micros.ofSeconds(1));
+
+        for (int polls = 0; polls < 10; polls++) {
+            assertThat(site.status().problems()).anyMatch(problem -> problem.startsWith("server 3"));
+            site.timeline.runFor(Micros.ofMillis(20));
+        }
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
     void replicasThatTrailABusyLogByAMomentAreNoProblem() {
         site.settle();
 
