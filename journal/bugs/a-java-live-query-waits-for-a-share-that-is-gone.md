@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `SharesAsideTest.aLiveQueryLearnsThatAnUnavailableShareWasClosed` and `andThatOneWasDeleted`, which failed before the fix.
+
+**Review.** A tester paused a share's only server, once for each case. The query ran again when the share was closed, when it was deleted, and when it came back. A client from before the fix went on showing the closed share as unavailable.

@@ -18,3 +18,6 @@ A blind Java write reads its key if its snapshot shows a null to keep. If the nu
 Rebuilding an element of a nested list or set that has such a null is refused in Java, [as with an unknown field](rebuilt-element-loses-its-fields.md).
 
 **Test.** `VersionsTest.aStoredNullIsKeptUntilItsFieldIsChanged` and `anAbsentListStaysAbsentBetweenANullableFieldAndAnOptionalOne`, and "a copy of an element keeps the nulls that are stored in it" in `edits.test.ts`. All failed before the fix. The tester's cases no longer show it on a real server.
+
+**Review.** A tester ran 12,000 random Java edits and guards with nulls and empty `Optional`s on real servers, half of them on objects that an earlier client had written. All were right, and so was an index's count. Java's rebuilding of a list element with a Kotlin null was refused, as the cost says.
+Storing an empty `Optional` as a null had brought a new fault: TypeScript's `onlyIf` on a nested record or list that holds one failed, unless it was given the very value that was read. On an object of the earlier client it held.

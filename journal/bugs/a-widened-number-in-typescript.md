@@ -21,4 +21,6 @@ So no rule of reading or of storing serves both. Giving `Number.prototype` a `te
 
 **Review.** A second person checked that argument, and agrees. Storing a decimal that fits as a plain number would only move the fault to the programs that declare a `Decimal`.
 
+**Review.** A tester read the argument as it now stands, ran nothing, and agrees: without types at run time, the two programs make the same call on the same bytes.
+
 **For users.** An old TypeScript program can compute with a number that has been widened to `BigDecimal`, but it is an object to `===` and `typeof`.

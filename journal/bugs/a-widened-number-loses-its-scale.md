@@ -15,3 +15,6 @@ A number that is put alone, or is copied to another place, is the program's own 
 Rebuilding an element of a nested list or set that has such a number is refused, [as with an unknown field](rebuilt-element-loses-its-fields.md). Reading a nested collection of numbers walks it once more, and reading a `float` or a whole `double` encodes it once. Neither was timed.
 
 **Test.** `VersionsTest.aWidenedNumberKeepsItsScaleUntilItIsChanged`, `alsoInAMoveABlindPutAndAnUpdateOfItsList` and `aNumberThatIsReadRoundedIsKeptUntilItIsChanged`, which failed before the fix. `aGuardHoldsForAWidenedNumberWhateverItsScale` holds what must not change.
+
+**Review.** A tester ran 12,000 random edits and guards with one version of the types on real servers, with floats, doubles and decimals in lists, sets and maps. None was refused or changed. The keeping of a scale was only read.
+The fix had brought a new fault: once TypeScript had stored 12.3 in a `float` of a list's element, a Java program with the current types could not rebuild or replace that element. With 12.5, or before the fix, it could.

@@ -13,3 +13,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A few small objects for each add that a group validates, which was not timed.
 
 **Test.** `CounterRangeTest.addsThatEachFitCommitThoughTheirSumIsBeyondALong` and `suchASumCountsInFullWhileItIsPrepared`, which failed before the fix. `CollectionsTest` and `collections.test.ts` tell the same story against a real server.
+
+**Review.** A tester ran 4,000 random Java transactions of huge adds and sets against an exact model on three real servers, with and without bounds, in one group and across two. Every verdict and value was right, with 123 commits whose sum was beyond a long.
+Eight threads then committed 3,447 transactions across two groups, 687 with such a sum, and the counter ended exact. No server failed meanwhile, and TypeScript was not run.

@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** An edit of a set or map with hidden parts encodes its elements or keys twice more, which was not timed.
 
 **Test.** `VersionsTest.anElementOrKeyThatIsEqualByItsIdAloneIsStillWritten`, which failed before the fix. The tester's cases no longer show it on a real server.
+
+**Review.** A tester read the change and found no fault. Random edits of nested sets and maps, with one version of the types, were all right on real servers. None of those records had an `equals` of its own.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `cable.test.ts` in the console, which failed before.
+
+**Review.** A tester read the change, ran nothing, and found no fault: the session, the gateways that are only tried, and the shortcuts all open their sockets through the cable.
