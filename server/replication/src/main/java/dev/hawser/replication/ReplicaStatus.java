@@ -12,6 +12,7 @@ import java.util.List;
  * @param electors the voters by its newest entry, committed or not, of whom it needs a majority to be elected
  * @param waitingFor while rejoining, the servers that it has yet to hear from
  * @param incomplete whether it has dropped damaged data that may have been confirmed, and has not fetched it again yet
+ * @param resting whether it has lately given up the lead for its narrow link, and should not be handed it back yet
  */
 public record ReplicaStatus(
         Role role,
@@ -23,7 +24,8 @@ public record ReplicaStatus(
         List<Integer> learners,
         List<Integer> electors,
         List<Integer> waitingFor,
-        boolean incomplete) {
+        boolean incomplete,
+        boolean resting) {
 
     /** What a replica may do. */
     public enum Role {

@@ -57,6 +57,11 @@ public record ReplicationSettings(
         return 5 * electionTimeoutMicros;
     }
 
+    /** Returns how long a replica that has given way for its narrow link is not handed the lead again. */
+    public long restMicros() {
+        return 600 * heartbeatMicros;
+    }
+
     /** Returns how long a replica applies entries before it lets its loop do other work. */
     public long applySliceMicros() {
         return heartbeatMicros / 20;

@@ -120,7 +120,8 @@ final class LocalReplica {
 
     /** A new leader commits nothing until it has applied all before its term, so one that lags would stall its group. */
     boolean isFitToLead() {
-        return inStep && isCaughtUpVoter();
+        ReplicaStatus latest = status;
+        return inStep && isCaughtUpVoter() && latest != null && !latest.resting();
     }
 
     boolean followsAnother() {

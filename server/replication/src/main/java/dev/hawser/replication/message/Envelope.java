@@ -36,7 +36,11 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         ABSTENTION,
         COMPARE,
         COMPARED,
-        FORKED
+        FORKED,
+        TRIAL,
+        BALLAST,
+        GOT_BALLAST,
+        PASSED
     }
 
     public boolean rejoining() {
@@ -107,6 +111,15 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
                     .writeVarint(piece.index())
                     .writeVarint(piece.offset())
                     .writeBytes(piece.bytes());
+        } else if (message instanceof Message.Trial trial) {
+            out.writeEnum(Kind.TRIAL).writeLong(trial.round()).writeVarint(trial.withinMicros());
+        } else if (message instanceof Message.Ballast ballast) {
+            out.writeEnum(Kind.BALLAST).writeLong(ballast.round()).writeVarint(ballast.piece());
+            out.writeBytes(ballast.bytes());
+        } else if (message instanceof Message.GotBallast got) {
+            out.writeEnum(Kind.GOT_BALLAST).writeLong(got.round()).writeVarint(got.piece());
+        } else if (message instanceof Message.Passed passed) {
+            out.writeEnum(Kind.PASSED).writeLong(passed.round());
         } else {
             out.writeEnum(Kind.SPOILED).writeVarint(((Message.Spoiled) message).index());
         }
@@ -153,6 +166,10 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
                         readBeat(in), Position.read(in), Terms.read(in), in.readVarint(), Position.readIndex(in));
             case FETCH -> new Message.Fetch(Position.readIndex(in), in.readVarint(), in.readInt());
             case PIECE -> new Message.Piece(Position.readIndex(in), in.readVarint(), in.readBytes());
+            case TRIAL -> new Message.Trial(in.readLong(), in.readVarint());
+            case BALLAST -> new Message.Ballast(in.readLong(), in.readInt(), in.readBytes());
+            case GOT_BALLAST -> new Message.GotBallast(in.readLong(), in.readInt());
+            case PASSED -> new Message.Passed(in.readLong());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));
         };
     }

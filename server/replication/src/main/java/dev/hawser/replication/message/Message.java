@@ -81,6 +81,17 @@ public sealed interface Message {
     /** Says that the offered checkpoint failed its checks, so the leader should write a new one. */
     record Spoiled(long index) implements Message {}
 
+    /** Asks a follower to try whether it can send {@link Ballast} to the other voters in so little time. The round is random. */
+    record Trial(long round, long withinMicros) implements Message {}
+
+    /** Bytes that mean nothing. Only the time that they take counts. */
+    record Ballast(long round, int piece, byte[] bytes) implements Message {}
+
+    record GotBallast(long round, int piece) implements Message {}
+
+    /** Answers a {@link Trial}, if the follower was quick enough. */
+    record Passed(long round) implements Message {}
+
     /** The kinds of voting. */
     enum Ballot {
         /** Raft's pre-vote: would you vote for me in the next term? It changes nothing. */

@@ -46,6 +46,7 @@ final class Context {
     private boolean startedOver;
     private long listenedMicros;
     private long lastTickMicros;
+    private long restsUntilMicros;
     private Runnable settle = () -> {};
     private boolean stopped;
 
@@ -254,6 +255,15 @@ final class Context {
             credential = Credential.forcedAt(furthest.last());
             surveyed = furthest.admissions();
         }
+    }
+
+    void noteGivingWay() {
+        restsUntilMicros = listenedMicros + settings.restMicros();
+    }
+
+    /** See {@link LinkTrials}. */
+    boolean hasGivenWayLately() {
+        return listenedMicros < restsUntilMicros;
     }
 
     /** Returns the time that this replica has been able to listen. Its own pauses are not the others' silence. */

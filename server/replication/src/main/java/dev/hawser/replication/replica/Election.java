@@ -115,6 +115,11 @@ final class Election {
         }
     }
 
+    /** Lets the others stand first, although this replica has the best log. */
+    void standBack() {
+        deadlineMicros = context.listenedMicros() + context.settings.stuckMicros();
+    }
+
     void tick() {
         reportWaitForDirectory();
         if (raft.isLeader() || votesBeingSynced > 0 || context.listenedMicros() < deadlineMicros || !mayStand()) {

@@ -53,6 +53,10 @@ class DecoderFuzzerTest {
                         new Message.Beat(1, POSITION, 9, 5, true), POSITION, Terms.NONE.after(POSITION), 100, 12),
                 new Message.Fetch(9, 50, 10),
                 new Message.Piece(9, 50, new byte[10]),
+                new Message.Trial(-5, 60_000),
+                new Message.Ballast(-5, 2, new byte[10]),
+                new Message.GotBallast(-5, 2),
+                new Message.Passed(-5),
                 new Message.Spoiled(9))) {
             var envelope = new Envelope(3, -7, Credential.admittedBy(POSITION), false, message);
             assertThat(Envelope.decode(envelope.encode()))

@@ -8,6 +8,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -110,14 +111,7 @@ class NarrowServerLinkTest {
         story.cluster
                 .servers()
                 .forEach(server -> story.cluster.meshes().narrow(server.id(), Direction.OUTWARDS, bytesPerSecond));
-        Set<String> terms = new TreeSet<>();
-        story.cluster.meshes().tap((from, to, message) -> {
-            if (to.kind() == Mailbox.Kind.RAFT) {
-                terms.add("group " + to.number() + " in term "
-                        + Envelope.decode(message).term());
-            }
-            return true;
-        });
+        Set<String> terms = watchTerms();
 
         var commit = writer.client
                 .hawser()
@@ -132,7 +126,6 @@ class NarrowServerLinkTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "A leader's beats go ahead, so it keeps its place")
     void aLeaderWhoseLinkAloneIsNarrowGivesWayToAnother() {
         story.passMillis(5_000);
         SimulatedServer leader = story.leaderOf("share0");
@@ -142,6 +135,59 @@ class NarrowServerLinkTest {
         story.passMillis(10_000);
 
         assertThat(commit).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+    }
+
+    @Test
+    void aLeaderThatHasGivenWayGetsItsLeadBackOnlyAfterARest() {
+        story.passMillis(5_000);
+        SimulatedServer leader = story.leaderOf("share0");
+        Runnable widen = story.cluster.meshes().narrow(leader.id(), Direction.OUTWARDS, MEGABYTE / 4);
+
+        awaitSeconds(commitMegabytes(1)::isDone, 5);
+        widen.run();
+        story.passMillis(30_000);
+        assertThat(story.leaderOf("share0")).isNotEqualTo(leader);
+        story.passMillis(40_000);
+
+        assertThat(story.leaderOf("share0")).isEqualTo(leader);
+    }
+
+    /** A link that is shaped to a low rate may still let a burst through at once. */
+    @Test
+    void linksThatAreQuickOnlyForTrialsCostOneElection() {
+        story.passMillis(5_000);
+        story.cluster
+                .servers()
+                .forEach(server -> story.cluster.meshes().narrow(server.id(), Direction.OUTWARDS, MEGABYTE));
+        Set<String> terms = watchTerms();
+        story.cluster.meshes().tap((from, to, message) -> {
+            boolean isBallast =
+                    to.kind() == Mailbox.Kind.RAFT && Envelope.decode(message).message() instanceof Message.Ballast;
+            if (isBallast) {
+                story.cluster.meshes().deliverLate(from, to, message);
+            }
+            return !isBallast;
+        });
+
+        var commit = commitMegabytes(3);
+
+        awaitSeconds(commit::isDone, 40);
+        assertThat(commit.join()).isInstanceOf(Outcome.Committed.class);
+        assertThat(terms).as("one more than the groups and the directory").hasSize(5);
+    }
+
+    @Test
+    void aLeaderKeepsItsPlaceIfItsFollowersReceiveSlowly() {
+        story.passMillis(5_000);
+        SimulatedServer leader = story.leaderOf("share0");
+        story.cluster.servers().stream()
+                .filter(server -> !server.equals(leader))
+                .forEach(server -> story.cluster.meshes().narrow(server.id(), Direction.INWARDS, MEGABYTE / 2));
+        Set<String> terms = watchTerms();
+
+        awaitSeconds(commitMegabytes(2)::isDone, 40);
+
+        assertThat(terms).as("one term for each group and the directory").hasSize(4);
     }
 
     @Test
@@ -164,6 +210,18 @@ class NarrowServerLinkTest {
         story.passMillis(15_000);
 
         assertThat(sentBytes).as("while the commit is %s", commit).hasValueLessThan(4L * 2 * MEGABYTE);
+    }
+
+    private Set<String> watchTerms() {
+        Set<String> terms = new TreeSet<>();
+        story.cluster.meshes().tap((from, to, message) -> {
+            if (to.kind() == Mailbox.Kind.RAFT) {
+                terms.add("group " + to.number() + " in term "
+                        + Envelope.decode(message).term());
+            }
+            return true;
+        });
+        return terms;
     }
 
     private CompletableFuture<? extends Outcome<?>> commitMegabytes(int megabytes) {

@@ -41,7 +41,7 @@ final class NotingReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         return new ReplicaStatus(
-                ReplicaStatus.Role.LEADER, 1, 1, 0, 0, List.of(1), List.of(), List.of(), List.of(), false);
+                ReplicaStatus.Role.LEADER, 1, 1, 0, 0, List.of(1), List.of(), List.of(), List.of(), false, false);
     }
 
     @Override
