@@ -17,7 +17,7 @@ The age of an unfinished round would not have done: it is the same when all link
 A leader whose link carries a full append to each follower within about 1.4 s (some 25 Mbit/s with three replicas) keeps its place, and so does one whose followers are under eight times as quick.
 
 **Test.** `NettyMeshTest.smallMessagesStopGoingAheadWhileTheLargeOnesGetNowhere` and `NarrowServerLinkTest.aLeaderWhoseLinkAloneIsNarrowGivesWayToAnother`, which failed before their fixes. The tests after the latter
-cover the rest, bursts and slow receivers. On real servers, all calls of both cases now commit, the second at 0.5, 2 and 8 Mbit/s. With all links at 2, 8 or 20 Mbit/s there was no election.
+cover the rest, bursts and slow receivers. On real servers, all calls of both cases now commit, the second at 2 and 8 Mbit/s. With all links at 2, 8 or 20 Mbit/s no leader gave way.
 
 **Review.** A tester reran the first case on real servers, with and without TLS, and all calls committed. A commit of 5 MB at 20 Mbit/s still took under 15 s, and an empty server still fetched 60 MB at 40 Mbit/s in 23 s.
 Five more commits of 3 or 5 MB, on links of 8 to 20 Mbit/s with queues of up to 350 ms or 3% loss, ran once each before and after the fix. They took 9 to 30 s before and 9 to 33 s after, with no storm of elections. That was before the fix of the second case, which nobody else has tried yet.

@@ -17,5 +17,5 @@ checkpoint is offered. A server that is sending a large directory says so (`Dire
 **Test.** `NarrowServerLinkTest`, all of whose cases failed before, and `NettyMeshTest`. The simulation now has narrow links between servers. With real servers, the first case takes 24 s and 20 MB, and the second 16 s and 60 MB.
 
 **Review.** A tester repeated the second case on real servers, and it took 22 s and 61 MB. Three runs, two with TLS, had large commits on links of 30 or 100 Mbit/s amid kills, pauses, cuts, empty disks and the loss of single connections.
-They lost nothing and gave no wrong answer, and every replica caught up. The directory's part was only read. A path that goes by way of a third server is not covered: at 8 Mbit/s a commit of 2 MB there made its gateway send over 30 MB and ended unknown, as before the fix.
+They lost nothing and gave no wrong answer, and every replica caught up. The directory's part was only read. A path that goes by way of a third server was not covered: at 8 Mbit/s a commit of 2 MB there made its gateway send over 30 MB and ended unknown, as before the fix.
 That has [a page of its own](repeats-swamp-a-relayed-path.md).

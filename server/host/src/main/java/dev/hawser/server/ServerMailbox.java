@@ -72,6 +72,8 @@ record ServerMailbox(
             witnesses.seenCommits().onKept(kept);
         } else if (message instanceof ToServer.Forward forward) {
             paths.onForward(from, forward);
+        } else if (message instanceof ToServer.Forwarding forwarding) {
+            paths.onForwarding(forwarding);
         } else if (message instanceof ToServer.AskDirectory ask) {
             heartbeats.onAskDirectory(from, ask);
         } else if (message instanceof ToServer.DirectoryUpdate update) {

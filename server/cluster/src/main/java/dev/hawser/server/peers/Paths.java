@@ -10,6 +10,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,13 @@ public final class Paths implements Mesh {
     private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
     private final Map<Integer, Group> groups = new ConcurrentHashMap<>();
     private final List<IntConsumer> leaderListeners = new CopyOnWriteArrayList<>();
+
+    /** The large parcels that this server is passing on for others. Only the control loop uses it. */
+    private final Set<Relayed> relaying = new LinkedHashSet<>();
+
+    /** Until when a third server is believed to be passing a large parcel on from here, by the mailbox that it is for. */
+    private final Map<Mailbox, Long> forwardedUntilMicros = new ConcurrentHashMap<>();
+
     private volatile Map<Integer, Integer> viaByServer = Map.of();
     private volatile List<Integer> inTouch = List.of();
 
@@ -57,6 +65,8 @@ public final class Paths implements Mesh {
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
      */
     public record Leader(int server, int term, long settled, List<Integer> voters, long heardAtMicros) {}
+
+    private record Relayed(int from, Mailbox to) {}
 
     private record Heard(ToServer.Alive heartbeat, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
 
@@ -356,6 +366,8 @@ public final class Paths implements Mesh {
             }
         }
         viaByServer = ways;
+        relaying.removeIf(relayed -> !direct.isCarrying(relayed.to()));
+        relaying.forEach(this::tellOf);
         inTouch = those(others, peer -> !peer.isUnheard() && !peer.misses(self()));
         return new ToServer.Gaps(those(others, Peer::isUnheard), those(others, peer -> peer.misses(self())));
     }
@@ -380,29 +392,53 @@ public final class Paths implements Mesh {
 
     @Override
     public void send(Mailbox to, byte[] message) {
-        Map<Integer, Integer> ways = viaByServer;
-        Integer via = ways.isEmpty() ? null : ways.get(to.server());
-        if (via == null) {
-            direct.send(to, message);
-            return;
-        }
-        // The parcel inside has the time, and the outer one needs none.
-        var out = new ByteWriter(4 * Long.BYTES + message.length).writeLong(0);
-        new ToServer.Forward(to, Slice.of(message)).write(out);
-        direct.send(Mailbox.ofServer(via), out.toArray());
+        send(to, message, false);
     }
 
     @Override
     public void sendAhead(Mailbox to, byte[] message) {
-        if (viaByServer.containsKey(to.server())) {
-            send(to, message);
+        send(to, message, true);
+    }
+
+    private void send(Mailbox to, byte[] message, boolean ahead) {
+        Map<Integer, Integer> ways = viaByServer;
+        Integer via = ways.isEmpty() ? null : ways.get(to.server());
+        if (via == null) {
+            sendDirectly(to, message, ahead);
         } else {
-            direct.sendAhead(to, message);
+            var forward = new ToServer.Forward(to, ahead, Slice.of(message));
+            sendDirectly(Mailbox.ofServer(via), parcelOf(forward, message.length), ahead);
         }
     }
 
+    private void sendDirectly(Mailbox to, byte[] message, boolean ahead) {
+        if (ahead) {
+            direct.sendAhead(to, message);
+        } else {
+            direct.send(to, message);
+        }
+    }
+
+    /** What is passed on has the time, and this parcel needs none. */
+    private static byte[] parcelOf(ToServer message, int bulkBytes) {
+        var out = new ByteWriter(4 * Long.BYTES + bulkBytes).writeLong(0);
+        message.write(out);
+        return out.toArray();
+    }
+
+    /** This server knows the first half of a way round, and the third server tells it of the second. */
     @Override
     public boolean isCarrying(Mailbox to) {
+        Integer via = viaByServer.get(to.server());
+        if (via == null) {
+            return direct.isCarrying(to);
+        }
+        return direct.isCarrying(Mailbox.ofServer(via))
+                || monotonicMicros.getAsLong() < forwardedUntilMicros.getOrDefault(to, Long.MIN_VALUE);
+    }
+
+    /** Answers for those who take no way round. */
+    public boolean isCarryingDirectly(Mailbox to) {
         return direct.isCarrying(to);
     }
 
@@ -410,9 +446,21 @@ public final class Paths implements Mesh {
     public void onForward(int from, ToServer.Forward forward) {
         Slice parcel = forward.parcel();
         var out = new ByteWriter(Long.BYTES + parcel.length()).writeLong(-from);
-        direct.send(
-                forward.to(),
-                out.writeRaw(parcel.array(), parcel.offset(), parcel.length()).toArray());
+        out.writeRaw(parcel.array(), parcel.offset(), parcel.length());
+        sendDirectly(forward.to(), out.toArray(), forward.ahead());
+        if (direct.isCarrying(forward.to()) && parcel.length() >= LARGE_MESSAGE_BYTES) {
+            var relayed = new Relayed(from, forward.to());
+            relaying.add(relayed);
+            tellOf(relayed);
+        }
+    }
+
+    public void onForwarding(ToServer.Forwarding forwarding) {
+        forwardedUntilMicros.put(forwarding.to(), monotonicMicros.getAsLong() + silence.bypassMicros());
+    }
+
+    private void tellOf(Relayed relayed) {
+        direct.sendAhead(Mailbox.ofServer(relayed.from()), parcelOf(new ToServer.Forwarding(relayed.to()), 0));
     }
 
     @Override

@@ -170,15 +170,23 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /** Asks the receiver to pass a parcel on to a server that the sender cannot reach. */
-    record Forward(Mailbox to, Slice parcel) implements ToServer {
+    /**
+     * Asks the receiver to pass a parcel on to a server that the sender cannot reach.
+     *
+     * @param ahead whether the parcel's order does not matter, so that it need not wait behind large ones
+     */
+    record Forward(Mailbox to, boolean ahead, Slice parcel) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(10)
-                    .writeVarint(to.server())
-                    .writeEnum(to.kind())
-                    .writeVarint(to.number())
-                    .writeSlice(parcel);
+            writeMailbox(to, out.writeByte(10)).writeBoolean(ahead).writeSlice(parcel);
+        }
+    }
+
+    /** Tells the sender of a large {@link Forward} that its parcel is still on the second half of its way. */
+    record Forwarding(Mailbox to) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            writeMailbox(to, out.writeByte(31));
         }
     }
 
@@ -326,6 +334,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    private static ByteWriter writeMailbox(Mailbox mailbox, ByteWriter out) {
+        return out.writeVarint(mailbox.server()).writeEnum(mailbox.kind()).writeVarint(mailbox.number());
+    }
+
+    private static Mailbox readMailbox(ByteReader in) {
+        return new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt());
+    }
+
     static ToServer read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -359,13 +375,12 @@ public sealed interface ToServer extends Message {
             case 7 -> new Report(in.readLong(), in.readString());
             case 8 -> new ForceRejoin(Outage.read(in));
             case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
-            case 10 ->
-                new Forward(
-                        new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt()), in.readSlice());
+            case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
             case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
             case 21 -> new Agreed(in.readLong());
             case 30 -> new DirectoryComing();
+            case 31 -> new Forwarding(readMailbox(in));
             case 40 -> new OtherHistory(History.read(in));
             case 50 -> Flushed.readFields(in);
             case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));

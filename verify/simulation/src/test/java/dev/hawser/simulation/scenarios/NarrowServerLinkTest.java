@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages have their shipped sizes, and the links between servers take seconds for one. */
 class NarrowServerLinkTest {
@@ -191,25 +190,45 @@ class NarrowServerLinkTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "What goes through a third server is still repeated")
     void aLargeCommitIsNotRepeatedOnARelayedPath() {
-        story.passMillis(5_000);
-        story.cluster
-                .network()
-                .partition(
-                        story.gateway().host()::equals, story.leaderOf("share0").host()::equals);
-        story.passMillis(3_000);
+        cutGatewayFromLeader();
         story.cluster.meshes().narrow(story.gateway().id(), Direction.OUTWARDS, MEGABYTE / 2);
-        var sentBytes = new AtomicLong();
-        story.cluster.meshes().tap((from, to, message) -> {
-            sentBytes.addAndGet(from == story.gateway().id() ? message.length : 0);
-            return true;
-        });
+        AtomicLong sentBytes = countBytesFromGateway();
 
         var commit = commitMegabytes(2);
         story.passMillis(15_000);
 
         assertThat(sentBytes).as("while the commit is %s", commit).hasValueLessThan(4L * 2 * MEGABYTE);
+    }
+
+    @Test
+    void aLargeCommitIsNotRepeatedWhileTheThirdServerPassesItOn() {
+        SimulatedServer leader = cutGatewayFromLeader();
+        story.cluster.meshes().narrow(leader.id(), Direction.INWARDS, MEGABYTE / 4);
+        AtomicLong sentBytes = countBytesFromGateway();
+
+        var commit = commitMegabytes(2);
+        story.passMillis(15_000);
+
+        assertThat(commit).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
+        assertThat(sentBytes).hasValueLessThan(3L * 2 * MEGABYTE);
+    }
+
+    private SimulatedServer cutGatewayFromLeader() {
+        story.passMillis(5_000);
+        SimulatedServer leader = story.leaderOf("share0");
+        story.cluster.network().partition(story.gateway().host()::equals, leader.host()::equals);
+        story.passMillis(3_000);
+        return leader;
+    }
+
+    private AtomicLong countBytesFromGateway() {
+        var sentBytes = new AtomicLong();
+        story.cluster.meshes().tap((from, to, message) -> {
+            sentBytes.addAndGet(from == story.gateway().id() ? message.length : 0);
+            return true;
+        });
+        return sentBytes;
     }
 
     private Set<String> watchTerms() {
