@@ -34,6 +34,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
+import dev.hawser.server.peers.ReplicasMesh;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.KeepingUp;
@@ -476,7 +477,8 @@ public final class Server {
     private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
         Loop log = diskWatch.watch(world.loop(LOG_LOOP));
         Loop checkpoints = diskWatch.watch(world.loop("disk-checkpoints"));
-        return Replication.open(world.disk(), world.mesh(), log, checkpoints, loop, settings.replication(), failure -> {
+        var mesh = new ReplicasMesh(world.mesh(), paths);
+        return Replication.open(world.disk(), mesh, log, checkpoints, loop, settings.replication(), failure -> {
             LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
             logFailure = failure.toString();
         });

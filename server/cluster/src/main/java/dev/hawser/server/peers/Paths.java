@@ -10,6 +10,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is also the mesh that all but Raft's messages and heartbeats take, because it goes round a broken path by way of a third server.
  * So a gateway reaches every leader that any of its neighbours does, and a group that it still cannot reach is very likely without a
- * majority. Raft needs no such help, since a group elects a leader that has a majority. See {@code journal/silence.md}.
+ * majority. Raft seldom needs such help, since a group elects a leader that has a majority. See {@code journal/silence.md}.
  *
  * <p>Any thread may ask and send. The control loop brings the news of servers and leaders, and the hub counts the groups' silence.
  */
@@ -57,6 +59,7 @@ public final class Paths implements Mesh {
     private final Map<Mailbox, Long> forwardedUntilMicros = new ConcurrentHashMap<>();
 
     private volatile Map<Integer, Integer> viaByServer = Map.of();
+    private volatile Map<Cut, Long> silenceMicrosByCut = Map.of();
     private volatile List<Integer> inTouch = List.of();
 
     /**
@@ -65,6 +68,9 @@ public final class Paths implements Mesh {
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
      */
     public record Leader(int server, int term, long settled, List<Integer> voters, long heardAtMicros) {}
+
+    /** Two servers that are both up, and of which one has not heard the other for seconds. The lower id is first. */
+    public record Cut(int one, int other) {}
 
     private record Relayed(int from, Mailbox to) {}
 
@@ -369,7 +375,41 @@ public final class Paths implements Mesh {
         relaying.removeIf(relayed -> !direct.isCarrying(relayed.to()));
         relaying.forEach(this::tellOf);
         inTouch = those(others, peer -> !peer.isUnheard() && !peer.misses(self()));
+        countCuts(others);
         return new ToServer.Gaps(those(others, Peer::isUnheard), those(others, peer -> peer.misses(self())));
+    }
+
+    /** Tells whether a third server reaches one that this server does not. */
+    public boolean hasWayRoundTo(int server) {
+        return viaByServer.containsKey(server);
+    }
+
+    /** Returns the paths that are cut, as far as this server and those that it hears can tell. */
+    public List<Cut> cuts() {
+        return silenceMicrosByCut.entrySet().stream()
+                .filter(cut -> cut.getValue() >= silence.patienceMicros())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void countCuts(Set<Integer> others) {
+        Map<Cut, Long> counted = new LinkedHashMap<>();
+        BiConsumer<Integer, Integer> count = (one, other) -> counted.computeIfAbsent(
+                new Cut(Math.min(one, other), Math.max(one, other)),
+                cut -> silenceMicrosByCut.getOrDefault(cut, 0L) + silence.heartbeatMicros());
+        for (int server : others) {
+            Peer peer = peer(server);
+            if (hasWayRoundTo(server)) {
+                count.accept(self(), server);
+            }
+            if (!peer.isUnheard() && peer.gaps != null) {
+                peer.gaps.unheard().stream()
+                        .filter(missed ->
+                                others.contains(missed) && !peer(missed).isUnheard())
+                        .forEach(missed -> count.accept(server, missed));
+            }
+        }
+        silenceMicrosByCut = counted;
     }
 
     private Peer peer(int server) {
@@ -445,7 +485,11 @@ public final class Paths implements Mesh {
     /** Passes a parcel on directly, so none goes round in circles. */
     public void onForward(int from, ToServer.Forward forward) {
         Slice parcel = forward.parcel();
-        var out = new ByteWriter(Long.BYTES + parcel.length()).writeLong(-from);
+        var out = new ByteWriter(Long.BYTES + parcel.length());
+        // Raft's messages are no parcels, and name their sender themselves.
+        if (forward.to().kind() != Mailbox.Kind.RAFT) {
+            out.writeLong(-from);
+        }
         out.writeRaw(parcel.array(), parcel.offset(), parcel.length());
         sendDirectly(forward.to(), out.toArray(), forward.ahead());
         if (direct.isCarrying(forward.to()) && parcel.length() >= LARGE_MESSAGE_BYTES) {

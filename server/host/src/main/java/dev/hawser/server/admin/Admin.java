@@ -69,6 +69,7 @@ public final class Admin {
                                         directory,
                                         replies,
                                         control.slowLeaders()::isSlow,
+                                        control.paths().cuts(),
                                         new Rooms(directory.layout(), control.paths()).misfits())
                                 .status())));
             case "shares" ->

@@ -17,6 +17,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.Planner;
 import dev.hawser.server.placement.ReplicaReport;
@@ -49,13 +50,19 @@ final class StatusDigest {
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
     private final IntPredicate isSlow;
+    private final List<Paths.Cut> cuts;
     private final Set<Rooms.Misfit> misfits;
     private final List<SurveyedGroup> groups;
 
     StatusDigest(
-            Directory directory, Map<Integer, Survey.Reply> replies, IntPredicate isSlow, Set<Rooms.Misfit> misfits) {
+            Directory directory,
+            Map<Integer, Survey.Reply> replies,
+            IntPredicate isSlow,
+            List<Paths.Cut> cuts,
+            Set<Rooms.Misfit> misfits) {
         this.misfits = misfits;
         this.isSlow = isSlow;
+        this.cuts = cuts;
         this.directory = directory;
         this.replies = replies;
         groups = directory.layout().groups().stream()
@@ -224,6 +231,13 @@ final class StatusDigest {
                         .formatted(server.id(), behind));
             }
         }
+        for (Paths.Cut cut : cuts) {
+            if (isRunningStore(cut.one()) && isRunningStore(cut.other())) {
+                problems.add(
+                        "the path between servers %d and %d is cut. Mend the network, and restart no server meanwhile"
+                                .formatted(cut.one(), cut.other()));
+            }
+        }
         int overloaded = replies.values().stream()
                 .map(reply -> reply.report().gateway())
                 .filter(Objects::nonNull)
@@ -270,6 +284,11 @@ final class StatusDigest {
                         + " first, also one that is not listed here. A force would give up the data there"
                 : "";
         return group.trouble().map(trouble -> trouble.contains("force-rejoin") ? trouble + caution : trouble);
+    }
+
+    private boolean isRunningStore(int server) {
+        Survey.Reply reply = replies.get(server);
+        return reply != null && !reply.report().replicas().isEmpty();
     }
 
     /** Says what to do with a store that a force has left behind. Its folder is needed until its groups have gone on without it. */

@@ -68,7 +68,8 @@ public final class Survey {
         Set<Integer> awaited = new TreeSet<>(List.of(control.self()));
         layout.members().stream()
                 .map(ServerEntry::id)
-                .filter(control.paths()::isUp)
+                .filter(server ->
+                        control.paths().isUp(server) || control.paths().hasWayRoundTo(server))
                 .forEach(awaited::add);
         long number = control.loop().random().nextLong();
         rounds.put(

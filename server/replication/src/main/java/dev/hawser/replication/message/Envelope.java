@@ -40,7 +40,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         TRIAL,
         BALLAST,
         GOT_BALLAST,
-        PASSED
+        PASSED,
+        RELAYED
     }
 
     public boolean rejoining() {
@@ -120,6 +121,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             out.writeEnum(Kind.GOT_BALLAST).writeLong(got.round()).writeVarint(got.piece());
         } else if (message instanceof Message.Passed passed) {
             out.writeEnum(Kind.PASSED).writeLong(passed.round());
+        } else if (message instanceof Message.Relayed relayed) {
+            out.writeEnum(Kind.RELAYED).writeVarint(relayed.sender()).writeBytes(relayed.envelope());
         } else {
             out.writeEnum(Kind.SPOILED).writeVarint(((Message.Spoiled) message).index());
         }
@@ -170,6 +173,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             case BALLAST -> new Message.Ballast(in.readLong(), in.readInt(), in.readBytes());
             case GOT_BALLAST -> new Message.GotBallast(in.readLong(), in.readInt());
             case PASSED -> new Message.Passed(in.readLong());
+            case RELAYED -> new Message.Relayed(in.readInt(), in.readBytes());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));
         };
     }

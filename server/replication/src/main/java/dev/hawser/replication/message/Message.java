@@ -92,6 +92,9 @@ public sealed interface Message {
     /** Answers a {@link Trial}, if the follower was quick enough. */
     record Passed(long round) implements Message {}
 
+    /** An encoded {@link Envelope} that comes by way of a third server. */
+    record Relayed(int sender, byte[] envelope) implements Message {}
+
     /** The kinds of voting. */
     enum Ballot {
         /** Raft's pre-vote: would you vote for me in the next term? It changes nothing. */

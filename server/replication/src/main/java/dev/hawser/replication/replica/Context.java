@@ -47,6 +47,7 @@ final class Context {
     private long listenedMicros;
     private long lastTickMicros;
     private long restsUntilMicros;
+    private long roundUntilMicros;
     private Runnable settle = () -> {};
     private boolean stopped;
 
@@ -257,6 +258,15 @@ final class Context {
         }
     }
 
+    /** Has this replica's messages go round cut paths for a moment. See {@link Participant#needsWaysRound}. */
+    void goRound() {
+        roundUntilMicros = listenedMicros + settings.stuckMicros();
+    }
+
+    boolean goesRound() {
+        return listenedMicros < roundUntilMicros;
+    }
+
     void noteGivingWay() {
         restsUntilMicros = listenedMicros + settings.restMicros();
     }
@@ -330,19 +340,25 @@ final class Context {
         Credential shown = credential;
         boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
+        Mesh wayRound = goesRound() ? mesh.wayRoundTo(to) : null;
+        Mesh way = wayRound == null ? mesh : wayRound;
         return message -> {
             byte[] bytes = new Envelope(term, run, shown, incomplete, message).encode();
+            if (wayRound != null) {
+                bytes = new Envelope(term, run, shown, incomplete, new Message.Relayed(self, bytes)).encode();
+            }
             // Only appends are wasted if they come out of order.
             if (message instanceof Message.Append) {
-                mesh.send(mailbox, bytes);
+                way.send(mailbox, bytes);
             } else {
-                mesh.sendAhead(mailbox, bytes);
+                way.sendAhead(mailbox, bytes);
             }
         };
     }
 
     /** Tells whether a large message is still on its way to the server's replica. */
     boolean isSendingTo(int server) {
-        return mesh.isCarrying(new Mailbox(server, Mailbox.Kind.RAFT, group));
+        Mesh wayRound = goesRound() ? mesh.wayRoundTo(server) : null;
+        return (wayRound == null ? mesh : wayRound).isCarrying(new Mailbox(server, Mailbox.Kind.RAFT, group));
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.replication.world;
 
 import dev.hawser.kernel.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages between the servers of one cluster, a server's own included.
@@ -32,6 +33,14 @@ public interface Mesh {
     /** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
     default boolean isCarrying(Mailbox to) {
         return false;
+    }
+
+    /**
+     * Returns a mesh that reaches the server by way of another, if the direct path seems to be cut and there is such a way. The receiver
+     * takes that other server for the sender. Any loop may call it.
+     */
+    default @Nullable Mesh wayRoundTo(int server) {
+        return null;
     }
 
     /** Delivers the messages for one of this server's mailboxes on the loop. Until then they are dropped. */

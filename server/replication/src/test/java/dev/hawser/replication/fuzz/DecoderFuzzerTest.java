@@ -57,6 +57,7 @@ class DecoderFuzzerTest {
                 new Message.Ballast(-5, 2, new byte[10]),
                 new Message.GotBallast(-5, 2),
                 new Message.Passed(-5),
+                new Message.Relayed(2, new byte[10]),
                 new Message.Spoiled(9))) {
             var envelope = new Envelope(3, -7, Credential.admittedBy(POSITION), false, message);
             assertThat(Envelope.decode(envelope.encode()))

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.checker.history.Fate;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.simulation.acts.PartialCut;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.world.Direction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PartialCutTest {
@@ -42,6 +45,60 @@ class PartialCutTest {
         new PartialCut(story.stage).play(client, otherLeader, direction);
 
         story.audit.judge();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 3", "2, 3, 1", "3, 1, 2"})
+    void groupsComeBackAfterARestartWhileTheOtherTwoStoresAreCutOffFromEachOther(int restarted, int one, int other) {
+        var story = new Scenario(3, 3, 3);
+        story.passMillis(5_000);
+        cut(story, one, other);
+        story.passMillis(3_000);
+        SimulatedServer server = story.cluster.server(restarted);
+        server.stop();
+        story.passMillis(10_000);
+
+        server.start();
+        story.passMillis(15_000);
+
+        Job job = story.startAppending(story.connect(), story.newLists(story.shares));
+        story.passMillis(3_000);
+        assertThat(job.fate()).isEqualTo(Fate.COMMITTED);
+    }
+
+    @Test
+    void statusNamesACutBetweenTwoFollowersUntilItIsMended() {
+        var story = new Scenario(3, 3, 1);
+        var operator = new Operator(story);
+        operator.awaitStatus(ClusterStatus::settled);
+
+        Runnable mend = cut(story, 2, 3);
+        story.passMillis(7_000);
+        assertThat(operator.status().problems()).singleElement().asString().contains("between servers 2 and 3 is cut");
+
+        mend.run();
+        story.passMillis(1_000);
+        assertThat(operator.status().problems()).isEmpty();
+    }
+
+    @Test
+    void statusHearsAServerThatItReachesOnlyByWayOfAnother() {
+        var story = new Scenario(3, 3, 3);
+        var operator = new Operator(story);
+        operator.awaitStatus(ClusterStatus::settled);
+
+        cut(story, story.gateway().id(), 3);
+        story.passMillis(7_000);
+
+        assertThat(operator.status().problems()).isEmpty();
+    }
+
+    private static Runnable cut(Scenario story, int one, int other) {
+        return story.cluster
+                .network()
+                .partition(
+                        story.cluster.server(one).host()::equals,
+                        story.cluster.server(other).host()::equals);
     }
 
     @Test
