@@ -20,3 +20,6 @@ the maker's own commits would then fail while that group, or half of the stores,
 **Test.** In `IdsBesideALostGroupTest`, `anotherProcessCommitsUnderTheIdWhileOnlyTheDirectoryIsDown` failed before the fix, and `butNotIfTheMinterHas` guards it. `anotherProcessCommitsUnderTheId` is expected to fail.
 
 **For users.** While a data group is down, a transaction under an id that another connection has made is refused even if all its shares are healthy, since that group may have committed under the id.
+
+**Review.** A tester read the change, and ran it in [the same runs as `resolve`](resolve-needs-the-directory.md). With only the directory down, all 75 adoptions of unused ids committed, and neither the maker nor a third process could use those ids in a group that was added afterwards.
+Ids that had committed were refused, also where that was in a new group which the gateway had not heard of, or in a cluster that a restore had replaced. No race of a maker, adopters and a `resolve` had two commits. Secured clusters and the TypeScript client were not run.

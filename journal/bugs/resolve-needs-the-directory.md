@@ -32,3 +32,12 @@ On six real stores, two of the directory's three were killed. Ten unused ids res
 **For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed and after some forces.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
+
+**Review** of group 1's fence. A tester read it, and ran it on real processes with one and with three replicas, after drains had parted the directory from group 1. No answer was false, and no id wrote twice.
+
+- With the directory killed or frozen, 75 unused ids resolved as *nothing written*, and stayed shut in a group that was added afterwards. The answer was *unknown* once group 1 had been forced, or a forced directory had grown.
+- Five times a cut fell just after group 1 had heard of a growth, and ids then committed in the new group. The side that did not know that group said *unknown*, also after group 1 had been emptied and forced, or given an old disk. A build that ignores group 1's number said *nothing written* there, and the checker caught it.
+- In a restored cluster without its directory, the old cluster's ids were *expired*, and 1,400 new ones resolved in 3.2 s. A gateway that was restarted or emptied meanwhile answered as well.
+- Two storms under load took the directory away, five times just after an order to grow. The checker found nothing in 13,084 commits and 1,259 races with one id.
+
+A group's number that is given out twice was only read, as were wide fences and the number's place in a checkpoint. `hawser status` still says that ids cannot be resolved while the directory is down.

@@ -100,4 +100,7 @@ The argument about times is valid, but it shows only that promises 10, 35 and 43
 So the wrong times are a choice for availability, and not beyond cure. The argument did not cover the first fault either.
 Links with long delays, lost disks in a cut and the case of `resolve` were not run.
 
+**Review** of the groups in the ledger. A tester read the change, and made 1,800 commits on six real stores with a group on either half, a third of them in both groups. After a checkpoint, a replica of each group was rebuilt from an empty disk, all servers were killed and restarted, and the halves were split.
+Each half resolved 100 of 100 commits of its own group, and said *unknown* for 100 of 100 that spanned both. After the cut, all resolved as committed, and the checker found nothing. The split into three with a leap of a clock was run only in the simulation, and very wide commits were not run.
+
 **For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though views hide the wrong order unless the cluster is split three ways and the earlier commit, which spanned two of the sides, was never confirmed but only read by another call.
