@@ -21,3 +21,4 @@ Rebuilding an element of a nested list or set that has such a null is refused in
 
 **Review.** A tester ran 12,000 random Java edits and guards with nulls and empty `Optional`s on real servers, half of them on objects that an earlier client had written. All were right, and so was an index's count. Java's rebuilding of a list element with a Kotlin null was refused, as the cost says.
 Storing an empty `Optional` as a null had brought a new fault: TypeScript's `onlyIf` on a nested record or list that holds one failed, unless it was given the very value that was read. On an object of the earlier client it held.
+That [is mended](a-typescript-guard-trips-over-a-stored-null.md).

@@ -8,10 +8,10 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** The entries were read as one, and its value was written under each of their keys.
 
-**Fix.** The first such entry is shown, with its own key and value. The others are hidden and kept, and a change goes to the one that is shown. Removing the key is refused, as it would drop values unseen. A key that was read elsewhere brings its own unknown parts, as an element of a set does.
+**Fix.** The first such entry is shown, with its own key and value. The others are hidden and kept. Removing the key is refused, as it would drop values unseen. Since the review below, so is a change of its value, as the program may mean any of them. A key that was read elsewhere brings its own unknown parts, as an element of a set does.
 TypeScript reads each key whole, as an object of its own, and has no such fault.
 
-**Cost.** An old program cannot remove such a key. It used to be shown the last value, and is now shown the first.
+**Cost.** An old program cannot remove such a key, or change its value. It used to be shown the last value, and is now shown the first.
 
 **Test.** In `VersionsTest`: `entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues` and the two tests after it. All failed before the fix. The tester's cases no longer show it on a real server.
 

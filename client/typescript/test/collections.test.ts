@@ -184,6 +184,20 @@ test('a guard for null holds for a null that Java has stored', async () => {
   expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'lifted', seals: null });
 });
 
+test('a guard on a nested record or list holds whether or not a null is stored in it', async () => {
+  const { hawser, share } = await start('nested-nulls');
+  const boxes = share.map<{ status: string; seal: unknown; seals: unknown }>('boxes');
+  const seal = { id: 'a', tags: new Opaque(Uint8Array.of(0)) };
+  await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', seal, seals: [seal] }));
+  const liftIf = async (onlyIf: object) =>
+    (await hawser.tryTransact((tx) => boxes.update(tx, 'a', { set: { status: 'lifted' }, onlyIf }))).status;
+
+  expect(await liftIf({ seal: { id: 'a' } })).toBe('committed');
+  expect(await liftIf({ seal: { id: 'a', tags: null }, seals: [{ id: 'a' }] })).toBe('committed');
+  expect(await liftIf({ seal: { id: 'b' } })).toBe('aborted');
+  expect(await liftIf({ seals: [{ id: 'a', tags: [] }] })).toBe('aborted');
+});
+
 test('a zero that arithmetic has made negative is a zero like any other, and one that Java has stored is kept', async () => {
   const { hawser, share } = await start('zeros');
   const boxes = share.map<{ kg: unknown; note?: string }>('boxes');

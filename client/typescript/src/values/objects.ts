@@ -2,7 +2,16 @@ import { MappingError } from '../errors.js';
 import { type Fields, matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
-import { decodeValue, encodeAlone, encodeOver, fieldsIn, isNull, isRecord, recordOf } from './values.js';
+import {
+  decodeValue,
+  encodeAlone,
+  encodeOver,
+  encodeWithoutNulls,
+  fieldsIn,
+  isNull,
+  isRecord,
+  recordOf,
+} from './values.js';
 
 /** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
 export const PLAIN_FIELD = '';
@@ -45,14 +54,19 @@ export function encodePatch(record: object, start: Fields = new Map(), stored?: 
   return writeFields(start);
 }
 
-/** Tells whether the object is read as a guard expects it, though it is stored in another form, as Java's negative zero is. */
+/** Tells whether the object is read as a guard expects it, though it is stored in another form, as Java's negative zero and nulls are. */
 export function matchesOnlyAsRead(object: Uint8Array | undefined, expected: Uint8Array): boolean {
   if (!object || matches(object, expected)) return false;
   try {
-    return matches(encodeReplacement(decodeObject(object)), expected);
+    return matches(inOneForm(object), inOneForm(expected));
   } catch {
     return false;
   }
+}
+
+function inOneForm(object: Uint8Array): Uint8Array {
+  const reform = (field: Uint8Array) => (field.length === 0 ? field : encodeWithoutNulls(decodeValue(field)));
+  return writeFields(new Map([...readFields(object)].map(([name, field]) => [name, reform(field)])));
 }
 
 /** Starts a patch that removes any plain value, or the fields of a guard that expects none. */

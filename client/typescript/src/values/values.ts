@@ -56,6 +56,12 @@ export function encodeAlone(value: unknown): Uint8Array {
   return writeValue(new Writer(), value, encodeAlone).finish();
 }
 
+/** Encodes a value without the fields that are null, even those that were stored so. */
+export function encodeWithoutNulls(value: unknown): Uint8Array {
+  const withoutNulls = isRecord(value) ? { ...value } : value;
+  return writeValue(new Writer(), withoutNulls, encodeWithoutNulls).finish();
+}
+
 /** Encodes a part of a value, given what was in its place when the value was read. */
 type PartEncoder = (part: unknown, stored?: Uint8Array) => Uint8Array;
 

@@ -29,13 +29,15 @@ interface ContainerCodec extends Codec {
         for (Slice old : stored) {
             // An element that is unchanged may yet be written differently, as when it gains a field of this version.
             if (element.hides(old)
+                    && element.hides(ScalarCodec.withZerosForShortFloats(old))
                     && !takeOne(kept, Values.copy(old))
                     && !takeOne(kept, element.encodeOver(element.decodeNullable(old), old))
                     && added.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
-                throw new MappingException("This edit of a nested list or set drops an element with fields that this "
-                        + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
-                        + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
-                        + "thing, remove the old element in one put, and add the new one in a second.");
+                throw new MappingException(
+                        "This edit of a nested list or set drops an element with fields or digits that this "
+                                + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
+                                + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
+                                + "thing, remove the old element in one put, and add the new one in a second.");
             }
         }
     }

@@ -5,6 +5,7 @@ import dev.hawser.client.values.ReadOnly;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,16 +101,26 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
             for (int i = 0; i < equal.size(); i++) {
                 byte[] old = Objects.requireNonNull(before.get(Values.copy(equal.get(i))));
                 pairs.put(written.get(i), i == 0 ? values.encodeOver(item, Slice.of(old)) : old);
+                if (i == 0 && equal.size() > 1 && !isUnchanged(item, Slice.of(old))) {
+                    throw standsForSeveral("changes the value of", key);
+                }
             }
         });
         dropped.forEach((key, equal) -> {
             if (equal.size() > 1) {
-                throw new MappingException(
-                        "This edit of a nested map removes the key " + key + ", which stands for several "
-                                + "keys that only a newer version can tell apart. Their other values would be lost unseen. Edit it "
-                                + "with that version, or use overwrite.");
+                throw standsForSeveral("removes", key);
             }
         });
         return Values.ofPairs(Tag.MAP, pairs);
+    }
+
+    private boolean isUnchanged(@Nullable Object item, Slice old) {
+        return Arrays.equals(values.encodeOver(item, old), values.encodeOver(values.decodeNullable(old), old));
+    }
+
+    private static MappingException standsForSeveral(String change, @Nullable Object key) {
+        return new MappingException("This edit of a nested map " + change + " the key " + key + ", which stands for "
+                + "several keys that only a newer version can tell apart. A value could be lost unseen. Edit it with "
+                + "that version, or use overwrite.");
     }
 }

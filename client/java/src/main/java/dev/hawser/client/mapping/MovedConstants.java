@@ -2,6 +2,7 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
@@ -90,7 +91,8 @@ final class MovedConstants {
         try {
             record.forEachShownIn(Slice.of(before), moved.dropped::add);
             record.forEachShownIn(Slice.of(after), moved.dropped::remove);
-            boolean changesNothing = Arrays.equals(before, after);
+            boolean changesNothing = Arrays.equals(before, after)
+                    || (!moved.dropped.unknown().isEmpty() && isWrittenBackAs(record, before, after));
             if (moved.dropped.unknown().stream()
                     .noneMatch(constant -> changesNothing || moved.dropped.of(constant) > 0)) {
                 return null;
@@ -101,6 +103,16 @@ final class MovedConstants {
         } catch (MalformedException damaged) {
             // Writing over a value that cannot be read is the only way to repair it.
             return null;
+        }
+    }
+
+    /** A record that is written back unchanged gains those fields of this version that the stored one lacks. */
+    private static boolean isWrittenBackAs(RecordCodec record, byte[] before, byte[] after) {
+        try {
+            Slice stored = Slice.of(before);
+            return Arrays.equals(after, record.encodeFields(record.decodeFields(stored), stored, new ByteWriter()));
+        } catch (MappingException unreadable) {
+            return false;
         }
     }
 

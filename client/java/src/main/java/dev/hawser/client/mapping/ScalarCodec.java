@@ -84,17 +84,31 @@ record ScalarCodec(
 
     /** Returns a stored value with a zero for each number and null in it, so that it hides only what is more than their form. */
     static Slice withZeros(Slice value) {
+        return withZerosFor(part -> isNumber(part) || Tag.NULL.marks(part), value);
+    }
+
+    /** Does that only for doubles with no more digits than a float has, as TypeScript stores in a field that is a float. */
+    static Slice withZerosForShortFloats(Slice value) {
+        return withZerosFor(ScalarCodec::isShortFloat, value);
+    }
+
+    private static boolean isShortFloat(Slice value) {
+        return Tag.FLOAT.marks(value)
+                && Double.parseDouble(Float.toString((float) Values.toDouble(value))) == Values.toDouble(value);
+    }
+
+    private static Slice withZerosFor(Predicate<Slice> isReplaced, Slice value) {
         for (Tag tag : List.of(Tag.LIST, Tag.SET, Tag.MAP, Tag.RECORD)) {
             if (tag.marks(value)) {
                 List<byte[]> parts = new ArrayList<>();
                 for (Slice part : Values.toParts(tag, value)) {
                     boolean isName = tag == Tag.RECORD && parts.size() % 2 == 0;
-                    parts.add(Values.copy(isName ? part : withZeros(part)));
+                    parts.add(Values.copy(isName ? part : withZerosFor(isReplaced, part)));
                 }
                 return Slice.of(Values.ofParts(tag, parts));
             }
         }
-        return isNumber(value) || Tag.NULL.marks(value) ? Slice.of(Values.ofLong(0)) : value;
+        return isReplaced.test(value) ? Slice.of(Values.ofLong(0)) : value;
     }
 
     private static boolean isNumber(Slice value) {

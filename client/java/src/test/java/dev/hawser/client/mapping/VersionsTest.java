@@ -482,6 +482,17 @@ class VersionsTest {
     }
 
     @Test
+    void aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites() {
+        record Leg(Place from, Place to) {}
+        record OldLeg(OldPlace from, OldPlace to, int priority) {}
+
+        assertRefused(() -> edited(
+                new Leg(Place.CUSTOMS, Place.RAIL),
+                OldLeg.class,
+                leg -> new OldLeg(leg.to(), leg.from(), leg.priority())));
+    }
+
+    @Test
     @ExpectedToFail(
             withExceptions = AssertionError.class,
             value = "The call is the same as that of the edit above, which must keep both where they are")
@@ -767,6 +778,21 @@ class VersionsTest {
                 .isEqualTo(new Exact(2, 0.5, 1e300, Long.MAX_VALUE - 1));
     }
 
+    /** TypeScript has only doubles. */
+    @Test
+    void anElementWithAFloatThatWasStoredAsADoubleCanBeRebuiltUnlessDigitsWouldBeLost() {
+        record Exact(String state, double tons) {}
+        record ExactLoad(List<Exact> boxes) {}
+        record Box(String state, float tons) {}
+        record Load(List<Box> boxes) {}
+        UnaryOperator<Load> lift =
+                load -> new Load(List.of(new Box("lifted", load.boxes().get(0).tons())));
+
+        assertThat(edited(new ExactLoad(List.of(new Exact("in", 12.3))), Load.class, lift))
+                .isEqualTo(new ExactLoad(List.of(new Exact("lifted", 12.3f))));
+        assertRefused(() -> edited(new ExactLoad(List.of(new Exact("in", 12.3456789012))), Load.class, lift));
+    }
+
     /** To a version that gives a missing field a default, a null is another value. */
     @Test
     void aStoredNullIsKeptUntilItsFieldIsChanged() {
@@ -828,13 +854,11 @@ class VersionsTest {
     }
 
     @Test
-    void onlyTheOneThatIsShownCanBeChangedAndNoneRemoved() {
-        assertThat(edited(QUAY, OldQuay.class, quay -> {
-                            assertThat(quay.boxes()).containsValue("MSKU1");
-                            return new OldQuay(1, Map.of(new OldStop("Oslo"), "CMAU3"));
-                        })
-                        .boxes())
-                .isEqualTo(Map.of(new NewStop("Oslo", 1), "CMAU3", new NewStop("Oslo", 2), "TGHU2"));
+    void noneOfThemCanBeChangedOrRemoved() {
+        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> {
+            assertThat(quay.boxes()).containsValue("MSKU1");
+            return new OldQuay(1, Map.of(new OldStop("Oslo"), "CMAU3"));
+        }));
         assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of())));
     }
 

@@ -1,0 +1,15 @@
+# A TypeScript guard fails on a nested value in which a null is stored
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** a tester of the fix for [stored nulls](a-stored-null-turns-into-a-default.md), which made it common.
+
+**How it showed.** Java stored a nested record with an empty `Optional<List>`. No `onlyIf` that TypeScript built could match it, not even one with just what it had read.
+
+**Cause.** Java stores such a null, TypeScript leaves it out, and the leader compares bytes.
+
+**Fix.** If the process's copy equals the guard once both are without nulls, the key is read in place of the guard, as for a negative zero.
+
+**Cost.** Such an update can conflict with a change to another field.
+
+**Test.** "a guard on a nested record or list holds whether or not a null is stored in it" in `collections.test.ts`, which failed before.
