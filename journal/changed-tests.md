@@ -115,7 +115,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `NettyMeshTest.aSecondServerWithOneId…` and `aServerThatWasReplacedWhilePaused…` | The server that judges the twins now knows its cluster, since one that does not [ends nobody](bugs/two-clusters-servers-pass-for-twins.md). The demands are the same. | Checked by a tester: as strict. Each gains one line of setup, and no demand or limit has changed. They no longer cover a judge without a cluster, which is now meant to end nobody, and has a test of its own. |
 | `LostDrainTest` | Its store now [needs only a restart](bugs/a-forced-directory-forgets-a-drain.md). One test demands that advice in place of the warning, which `ForgottenDrainTest` demands of a store that stays stopped. The other, a former expected failure, restarts the store before it demands leaders. | Checked by a tester, by reading: the first is as strict, and forbids any advice to empty. The second now allows a restart, which is the documented step. The old warning is still demanded where it applies. |
 | `OrderOfTimesTest.norIfTheEarlierCommitIsResolvedOnAThirdSide` | This former expected failure awaits the `resolve` until its deadline, and not for 5 s, since [it now ends unknown](bugs/views-against-real-time.md). It loses only the writer's votes at the third store, so that a second story can read there. The demand is the same, and it still fails without the fix. | Checked by a tester: as strict. The demand on the views is the same, and it fails on that demand if the ledger keeps no groups. It does not look at what the `resolve` answers, and did not before. |
-| `LargeTransactionTest`, again | Its servers have a fixed heap of 1 GB, claimed at the start as `hawser server` does, and not one that grows to 8 GB. Growing [can stop a server's threads](busy-replicas.md#a-heap-that-grows) for a second and more, after which an election is right. The workload, the limits and the demand of no election are the same. | Not checked yet. |
+| `LargeTransactionTest`, again | Its servers have a fixed heap of 1 GB, claimed at the start as `hawser server` does, and not one that grows to 8 GB. Growing [can stop a server's threads](busy-replicas.md#a-heap-that-grows) for a second and more, after which an election is right. The workload, the limits and the demand of no election are the same. | Checked by a tester, by reading and one passing run: as strict in what it demands, with less heap. The old setup was wrong, as it forbade elections on servers that can really stand still, and `hawser server` never runs so. Where only private memory gets huge pages, the setting also changes the collector from ZGC to Shenandoah, as it does for `hawser server`. Growing heaps, as in `cluster up`, are no longer covered. That growth caused the failure in CI is likely but not shown: one of two sampled failures had it, and the old form did not fail beside the 47 passes. If it fails again, look for another cause. |
 | `VersionsTest.twoUnknownConstantsCanBeSwapped`, an expected failure | A swap alone [is now refused](bugs/an-edit-loses-an-unknown-constant.md), which a new test demands. The expected failure now swaps in an edit that also changes something else. | As strict about lost data, by reading: a passing test demands that the old call is refused, and the expected failure demands an exact swap. No test asks any longer that a swap alone succeeds. The refusal is tested only on an object that has every field, and a tester found that it did not hold without one. |
 | `IdsBesideALostGroupTest.lookingForACommitWithoutTheDirectory…DoesNotShutTheId` | It now takes group 1 away as well as the directory. With the directory alone it demanded the *unknown* that [was the bug](bugs/resolve-needs-the-directory.md), against the expected failure beside it. Its demands are the same. | Checked by a tester: as strict for the search, as it fails if that fences. With the directory alone the id is now meant to be shut, which `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` demands. |
 | `SlowLeaderTest.aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody` | It measured one second, with logs of 100 entries. Those keep overtaking the slow server, which then fetches checkpoints, and the rate dips for 0.3 s when these reach a certain size. The old code had that dip in nearly all of 31 seeds, just after that second. [Larger outcomes](bugs/views-against-real-time.md) brought it 1.4 s sooner, and 7 of the 31 failed. With checkpoints as far apart as they are shipped there is no dip, and 20 seeds gave the same rates before and after. The story now demands the same 80% in each of three seconds with those, and a second story demands it of the three together with tiny logs. | Checked by a tester: stricter with the shipped checkpoints, but **looser with tiny logs**, where one second may now fall well below 80% if the other two make up for it. The old demand fails narrowly: the seconds have 257, 290 and 290 commits against a calm 324. With no groups in the ledger they have 290, 266 and 291 against 326. So the dip was there before, and is now earlier and, by whole seconds, a little deeper. A lasting slowdown fails both stories. The other seeds were not run. |

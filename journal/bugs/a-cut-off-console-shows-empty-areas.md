@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `banner.test.ts` in the console, which failed before.
+
+**Review.** A tester reran the first case in Chromium on five real servers. With a group down, the banner named the three missing areas while the page was connected, cut off, back and cut off again, and it went away when the servers returned. The closed state was only read. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** Those shares are opened twice, and a restore that is run again downloads the filled ones twice. Neighbours of very different sizes are less often in one group.
 
 **Test.** `BackupTest.aRestoreSpreadsTheLargeSharesOverTheGroups`, which failed before.
+
+**Review.** A tester reran the first case on real servers, and it restored to 36% everywhere. A restore of 1,164 shares of four sizes was killed four times before it had filled any, and then run twice at once while a server was killed. A new backup equalled the old one. **A part of the bug is left:** a few large shares of unequal size. Shares of 43, 21.5 and 21.5 MB, which filled six stores to 37% each, came into groups that have two stores in common, and the restore ended with `CLUSTER_FULL`, twice of twice. A `move` then waits, as a heap is full.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `BackupTest.aRestoreSlowsDownForServersWithLittleMemory`, which failed before the fix.
+
+**Review.** A tester restored 450,000 small objects into three real servers of 512 MB, which they fill to 36%. The first run was killed while it filled, and a server was killed during the second, which ended well. A new backup equalled the old one. Whether any block met overload was not recorded, so the slowing down itself was only read. Nothing was found.

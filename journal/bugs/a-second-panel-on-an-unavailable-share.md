@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** "a component that mounts meanwhile gets a handle on it at once" in `lost-group.test.ts`, which failed before.
+
+**Review.** A tester reran the first case in Chromium on five real servers. The second panel mounted during the outage, and the healthy panel stayed. It showed a new commit once the group was back, also in a page whose first panel had been unmounted meanwhile. The deletion of such a share was only read. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** A restored cluster answers *expired*, and not "access denied", to one who resolves the id of another identity.
 
 **Test.** `AccessTest.anIdOfAReplacedClusterHasExpiredAlsoIfItIsYoungerThanTheBackup` and `anIdOfAnotherOwnerMustWaitForTheRestore`, which failed before.
+
+**Review.** A tester reran the first case on a real secured server with the Java client: *unknown* while the restore was awaited, and *expired* after it and after going back to an older backup. A second identity then resolved a transaction's id before and after its commit. It was denied on a cluster that had never been restored, and told *expired* on a restored one, also after a restart. The transaction committed each time, and its owner got the true answer. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** None, as no code has changed. The tester ran the new steps twice, and the command waited for the moves.
+
+**Review.** A tester read the new steps beside the report, and found no fault. They were not run again.
