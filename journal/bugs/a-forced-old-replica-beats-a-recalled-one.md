@@ -1,6 +1,6 @@
 # A forced old replica takes its group back from the server that it was drained to
 
-Reports: none. Harm: lost data. State: fixed.
+Reports: none. Harm: lost data. State: partly fixed.
 
 **Found by** a tester of the fix for [a drain that a force has lost](a-forced-directory-forgets-a-drain.md).
 
@@ -12,8 +12,10 @@ In a story the same happened though the directory was never forced, and with thr
 **Fix.** A leader is a *stranger* if its log lacks the group's floor, and either its own server or half of its voters are not holders. It then does not begin to serve, changes no voters, and tells the directory nothing. It stops, and keeps its files, once a fresh directory agrees and it has proved its lead, as a deposed leader looks the same.
 A server ignores the announcements of a leader that its directory does not name as a holder, unless that leader has a later version.
 
-A force whose leader is a holder, as most of its voters are, still wins over the replicas that it could not reach, also if it was ordered by an old directory. That is what the operator accepts with any force.
+**What is left.** A tester of this fix moved one of three replicas, put two of the old three back from copies, and forced them behind a cut. The other two went on confirming. When the cut healed the forced pair won, as most of its voters are holders, and a count fell from 301 to 1. If the drained server leads the pair, it can stop a true replica before it stops itself.
 
 **Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out.
 
-**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure. The tester's two stories on real servers, run once each, now keep the count at 302.
+**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure. The tester's two stories on real servers, run once each, now keep the count at 302. `soItDoesIfOnlyOneOfThreeReplicasHasMoved` is the expected failure for what is left.
+
+**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, the forced replicas can win when they meet, and what the others confirmed is then only in their stopped replicas' files, so make sure that the missing servers are off before you force.

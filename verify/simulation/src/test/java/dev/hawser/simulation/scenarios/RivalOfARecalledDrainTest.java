@@ -13,6 +13,7 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
@@ -54,6 +55,19 @@ class RivalOfARecalledDrainTest {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
         drainAndForce(old.subList(1, 3), old.subList(0, 2));
+        story.passMillis(10_000);
+
+        assertNothingIsLostBy(heal);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md",
+            withExceptions = AssertionError.class)
+    void soItDoesIfOnlyOneOfThreeReplicasHasMoved() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(List.of(old.get(1)), old.subList(0, 2));
         story.passMillis(10_000);
 
         assertNothingIsLostBy(heal);
