@@ -19,3 +19,6 @@ A server ignores the announcements of a leader that its directory does not name 
 **Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure. The tester's two stories on real servers, run once each, now keep the count at 302. `soItDoesIfOnlyOneOfThreeReplicasHasMoved` is the expected failure for what is left.
 
 **For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, the forced replicas can win when they meet, and what the others confirmed is then only in their stopped replicas' files, so make sure that the missing servers are off before you force.
+
+**Review.** A tester ran real servers under load with no force, through drains, grows, removals, kills, freezes and cuts: three runs of about three minutes, with one replica and with three, and over 300 moved replicas. No replica stopped, and no promise was broken. With one replica the count stayed at 302, whether the directory was forced or not.
+With three replicas of which one had moved, the two old ones were forced behind a cut, and the other two then confirmed commits. Where the forced leader was still a holder, it won at the heal and a count fell from 301 to 1, in both runs. The true replicas kept their files. Where it was not, it stopped, but in two of four runs it had first stopped a true replica, and the group had no leader. Without the force the count stayed at 301.

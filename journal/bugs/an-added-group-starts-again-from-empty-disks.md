@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** An added group serves a few ticks later, and not at all until the directory has been up at some time after its first election.
 
 **Test.** `LateFounderTest.anAddedGroupConfirmsNothingWhileTheDirectoryWouldLetItStartFromEmptyDisks`, which failed before the fix.
+
+**Review.** A tester added about ten groups on real servers amid drains, kills, freezes and cuts, and all came to serve. A drain of a founder just after the order, with the only other store dead, did not hold the group back, as no replica moves before the floor is set. The first case, with the directory down and disks lost, was only read.
