@@ -27,4 +27,6 @@ Before a planned stop, its calls wait about a round trip longer. A few calls are
 
 **Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.
 
+Another tester read the later changes, and ran both clients beside those with the first fix alone, with a round trip of 80 ms. Through 9 planned stops on four cores, all 13,031 calls committed, with deadlines of 600 and 1,500 ms. Two runs with 15 stops on two saturated cores left many calls refused or unknown in old and new clients, also outside the stops, so they show no gain. In one, the new TypeScript client had 78 unknown at 1,500 ms against 13, and in the other 168 against 147. Every counter matched in all three.
+
 **For users.** When a process moves to another gateway, for a planned stop or to even out the load, a transaction whose deadline is only a few round trips may be refused, or get an unknown outcome, which resolves as usual.

@@ -22,4 +22,6 @@ A leader that is stopped or drained passes such servers over if there is another
 
 **Test.** In `BackToNormalTest`, `aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls` and `aRestartedStoreGetsItsLeadBackOnlyOnceItHasProcessorTime` fail without the fix. `aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp` is expected to fail.
 
+**Review.** A tester read the change, and found on real processes that it also held back the handover from a leader that had been found slow. Two of three stores shared a core with 14 busy programs, and the links of the third were delayed by 75 ms. In both of two runs it kept its lead for the whole minute, at 5 commits a second. Before the change it gave the lead up within 11 s, and the rate was 19. No call failed. A drain beside a starved store gave no verdict, as that store was too starved to answer.
+
 **For users.** Adding, draining or restarting servers can fail transactions if the other machines have no processor time to spare, or if a store is too slow to catch up with the writers.

@@ -30,4 +30,6 @@ The test of that name in `HotKeyBacklogTest`, `WaitForecastTest.callersThatTryAg
 
 **Review.** A second person read the Java side of the fix and the expected failure, and found no fault. That was before the brief pauses. The stricter check of torture has its [verdict](../changed-tests.md).
 
+A tester read the brief pauses in both clients, and ran the Java one on real processes, once before and once after them. Six connections overloaded one key for 18 s, and then 200 callers tried again at once. The refusals ended within 2 s, against 10 s before. A thousand callers, more than a deadline can serve, were still refused in spells. The key's count matched the commits each time.
+
 **For users.** After an overload of hot keys, or of a gateway by clients that do not hold back, callers that repeat each refused call can keep the refusals going: for up to 13 s if they do so at once, and for up to 26 s if they wait a moment. The cluster works at full speed meanwhile.
