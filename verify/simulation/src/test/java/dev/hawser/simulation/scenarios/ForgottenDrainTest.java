@@ -7,10 +7,12 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -219,6 +221,38 @@ class ForgottenDrainTest {
     }
 
     @Test
+    void aStoreThatHearsOfTheForceFromItsOwnReplicaGivesUpALostGroupToo() {
+        cluster = start(3, 3, 1);
+        fillAndCopy();
+        // Its replica of the directory falls behind, but its copy does not.
+        Runnable mend = loseMessagesTo(new Mailbox(3, Mailbox.Kind.RAFT, Directory.GROUP));
+        admin("grow", Order.forGroups(2));
+        passSeconds(10);
+        List.of("one", "two").forEach(key -> put("added", key));
+        assertThat(Objects.requireNonNull(gateway().catalog().share("added")).group())
+                .isEqualTo(2);
+        copies.remove(3);
+        forceWhileTheOthersAreOff();
+        mend.run();
+
+        mend = loseMessagesTo(Mailbox.ofServer(3));
+        cluster.server(3).start();
+        passSeconds(3);
+        mend.run();
+        passSeconds(10);
+        assertThat(status().problems()).singleElement().asString().contains("old replicas of groups [0, 2]");
+
+        followTheAdvice();
+        admin("grow", Order.forGroups(2));
+        passSeconds(15);
+        put("fresh", "anew");
+
+        assertThat(status().groups().get(2).objects()).isOne();
+        // Group 1 has been put back with the directory, so this store rightly keeps its later commits.
+        assertThat(status().problems()).singleElement().asString().contains("stopped its replicas of groups [1]");
+    }
+
+    @Test
     void aDeletionThatTheDirectoryHasLostIsFinished() {
         fillAndCopy();
         await(connect("share1").hawser().deleteAsync("share2"));
@@ -237,6 +271,10 @@ class ForgottenDrainTest {
         shares.forEach(share -> put(share, "late"));
         List.of("one", "two").forEach(key -> put("added", key));
         forceTheDirectory();
+    }
+
+    private Runnable loseMessagesTo(Mailbox mailbox) {
+        return cluster.meshes().tap((from, to, parcel) -> !to.equals(mailbox));
     }
 
     private void fillAndCopy() {

@@ -264,8 +264,19 @@ public final class DirectoryCopy {
         switch (known == null ? History.Relation.AHEAD : known.history().relationOf(directory.history())) {
             case BEHIND -> {}
             case AHEAD -> take(directory);
-            case FORCED -> replace(directory);
+            case FORCED -> takeOwnForced(Objects.requireNonNull(known), directory);
             case BEATEN, RIVAL -> stop(directory.history(), self, FORKED);
+        }
+    }
+
+    /** The replica of group 0 has followed the force, but the copy was ahead of it, and the other replicas have followed the copy. */
+    private void takeOwnForced(Directory lost, Directory directory) {
+        LeftBehind held = LeftBehind.of(self, lost);
+        if (held.otherGroupsFit(directory.layout())) {
+            replace(directory);
+        } else {
+            stopBehind(lost, directory.history(), self);
+            noteForced(held, directory);
         }
     }
 

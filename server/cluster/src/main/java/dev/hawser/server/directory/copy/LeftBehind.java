@@ -27,7 +27,12 @@ public record LeftBehind(int forces, List<GroupEntry> groups) {
 
     /** Nothing on the store's disk rests on the lost versions, unless it has their log, or they have moved its groups' replicas. */
     public boolean fits(Layout forced) {
-        return !holdsTheDirectory() && groups.stream().allMatch(group -> group.isPlacedAlikeIn(forced));
+        return !holdsTheDirectory() && otherGroupsFit(forced);
+    }
+
+    /** Tells whether all its groups but the directory's are placed alike in the forced layout. */
+    boolean otherGroupsFit(Layout forced) {
+        return groups.stream().allMatch(group -> group.number() == Directory.GROUP || group.isPlacedAlikeIn(forced));
     }
 
     /**
