@@ -379,6 +379,11 @@ public sealed interface Command extends Message {
             if (before.isRestoring(backup)) {
                 return state;
             }
+            // The run that finished it may never have heard so.
+            Refusal.unless(
+                    before.backup() != backup,
+                    "the restore of this backup has already finished, and the cluster is open;"
+                            + " a cluster that already has shares cannot be taken back to a backup");
             Refusal.unless(
                     directory.mayBeRestored(),
                     "this cluster already has shares, or has been restored; make a new one with 'hawser init --for-restore'");

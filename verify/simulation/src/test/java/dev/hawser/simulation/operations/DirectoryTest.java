@@ -325,4 +325,19 @@ class DirectoryTest {
         assertThatThrownBy(() -> site.find(3, Provenance.RESTORING_PREFIX + "yard"))
                 .hasMessageContaining("no restore");
     }
+
+    @Test
+    void aRestoreThatIsRunAgainAfterItsEndIsToldThatItHasFinished() {
+        var site = Site.ofThree();
+        Order restore = Order.forBackup(5, Micros.ofSeconds(1_000_000));
+        site.admin("begin-restore", restore);
+        site.admin("finish-restore", restore);
+
+        assertThatThrownBy(() -> site.admin("begin-restore", restore))
+                .hasMessageContaining("the restore of this backup has already finished");
+        assertThatThrownBy(() -> site.admin("begin-restore", Order.forBackup(6, 1)))
+                .hasMessageContaining("make a new one")
+                .hasMessageNotContaining("finished");
+        assertThat(site.create(2, "berth")).hasSize(1);
+    }
 }
