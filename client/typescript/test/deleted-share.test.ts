@@ -1,5 +1,6 @@
 import { describe, expect, test, vi } from 'vitest';
 import { follow, NoSuchShareError, type Ref, ShareDeletedError } from '../src/index.js';
+import { fingerprintOf } from '../src/wire/attempt.js';
 import { useCluster } from './support/cluster.js';
 import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
@@ -83,11 +84,12 @@ async function loseVerdict() {
   let id = '';
   const outcome = hawser.tryTransact((tx) => ((id = tx.id), ship.put(tx, 'a', 'box'))).catch((failure) => failure);
   await vi.advanceTimersByTimeAsync(0);
+  const attempt = gateway.sent('submit')[0]!;
   gateway.breakLink();
   await gateway.welcome();
   await gateway.deleted(SHIP);
   await gateway.refuse(id);
-  return { gateway, id, outcome };
+  return { gateway, id, outcome, attempt };
 }
 
 test('an attempt that an earlier session may have committed is unknown, and is not said to have met the deletion', async () => {
@@ -130,6 +132,13 @@ test('nor that of other work under its own number, which the gateway tells apart
   await gateway.resolved(2, 150, 0);
 
   expect(await outcome).toMatchObject({ status: 'refused', reason: 'invalid' });
+});
+
+test('that fingerprint is of the very attempt that was sent, with its parts', async () => {
+  const { gateway, attempt } = await loseVerdict();
+
+  expect(attempt.parts).toMatchObject([{ share: SHIP, writes: [{ kind: 'put' }] }]);
+  expect(gateway.sent('resolve')[0]!.attempt?.fingerprint).toEqual(fingerprintOf({ ...attempt, rank: 0n }));
 });
 
 test.for(['comes', 'is late'])(

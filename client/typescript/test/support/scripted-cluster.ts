@@ -159,14 +159,13 @@ export function readSent(input: Reader) {
     case 5:
     case 34: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint(), snapshot: input.varint() };
-      input.varint();
-      input.list(() => [
-        input.varint(),
-        input.list(readSpan),
-        expect(input.varint(), 'guards').toBe(0),
-        input.list(readChange),
-      ]);
-      return { kind: 'submit', ...head, groups: kind === 34 ? input.list(readInt) : [] } as const;
+      const heardThrough = input.varint();
+      const parts = input.list(() => {
+        const [share, reads] = [input.varint(), input.list(readSpan)];
+        expect(input.varint(), 'guards').toBe(0);
+        return { share, reads, guards: [], writes: input.list(readChange) };
+      });
+      return { kind: 'submit', ...head, heardThrough, parts, groups: kind === 34 ? input.list(readInt) : [] } as const;
     }
     case 6: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint() };
