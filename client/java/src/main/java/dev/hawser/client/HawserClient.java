@@ -187,9 +187,16 @@ public final class HawserClient implements Hawser {
             return engine.bodies.start(options, body);
         }
         long startMicros = loop.nowMicros();
-        return engine.bodies
-                .start(followed(options), body)
-                .thenApply(outcome -> reported(options, startMicros, outcome));
+        // A dependent stage would wrap what the body threw, and would report nothing once it is cancelled.
+        var result = new CompletableFuture<Outcome<T>>();
+        engine.bodies.start(followed(options), body).whenComplete((outcome, thrown) -> {
+            if (thrown == null) {
+                result.complete(reported(options, startMicros, outcome));
+            } else {
+                result.completeExceptionally(thrown);
+            }
+        });
+        return result;
     }
 
     private TransactionOptions followed(TransactionOptions given) {

@@ -7,6 +7,7 @@ import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
 import dev.hawser.StageListener;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.TimeGauge;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HawserMetrics implements OutcomeListener {
     private static final int ONE_FOLLOWED_IN = 8;
+    private static final String AGE = "hawser.client.snapshot.age";
+    private static final String STATE = "hawser.client.state";
 
     private final MeterRegistry registry;
     private final Tags tags;
@@ -83,16 +86,24 @@ public final class HawserMetrics implements OutcomeListener {
         return outcome instanceof Outcome.Aborted<?> aborted ? aborted.attempts() : 1;
     }
 
-    /** Registers the gauges of a connection's state and of its snapshot's age. */
+    /** Registers the gauges of a connection's state and of its snapshot's age, in place of those of an earlier one with the same tags. */
     public void gauge(Hawser hawser) {
-        TimeGauge.builder("hawser.client.snapshot.age", hawser, TimeUnit.MILLISECONDS, HawserMetrics::ageMillis)
+        removeGauge(AGE, tags);
+        TimeGauge.builder(AGE, hawser, TimeUnit.MILLISECONDS, HawserMetrics::ageMillis)
                 .tags(tags)
                 .register(registry);
         for (ConnectionState state : ConnectionState.values()) {
-            Gauge.builder("hawser.client.state", hawser, measured -> measured.state() == state ? 1 : 0)
-                    .tags(tags.and("state", state.name().toLowerCase(Locale.ROOT)))
+            Tags ofState = tags.and("state", state.name().toLowerCase(Locale.ROOT));
+            removeGauge(STATE, ofState);
+            Gauge.builder(STATE, hawser, measured -> measured.state() == state ? 1 : 0)
+                    .tags(ofState)
                     .register(registry);
         }
+    }
+
+    /** A registry keeps the first gauge of each name and tags, which would go on measuring a closed connection. */
+    private void removeGauge(String name, Tags itsTags) {
+        registry.removeByPreFilterId(new Meter.Id(name, itsTags, null, null, Meter.Type.GAUGE));
     }
 
     private static double ageMillis(Hawser hawser) {

@@ -13,6 +13,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.TransactionStage;
 import dev.hawser.testkit.TestCluster;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.ref.Reference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,6 +62,43 @@ class HawserMetricsTest {
             var sent = registry.get("hawser.client.stages").tags("label", "count", "stage", "sent");
             assertThat(sent.timer().count()).isBetween(1L, 100L);
         }
+    }
+
+    @Test
+    void anAsynchronousCallFailsWithTheVeryThingThatItsBodyThrew() {
+        var thrown = new IllegalStateException("The slot is taken.");
+        try (var cluster = TestCluster.start();
+                Hawser hawser = HawserMetrics.connect(cluster.builder(), registry)) {
+            var call = hawser.runAsync(tx -> {
+                throw thrown;
+            });
+
+            assertThat(call.handle((outcome, failure) -> failure).join()).isSameAs(thrown);
+        }
+    }
+
+    @Test
+    void theGaugesGoOverToTheNextConnectionWithTheSameTags() {
+        registry.config().commonTags("port", "north");
+        try (var cluster = TestCluster.start()) {
+            Hawser other = HawserMetrics.connect(cluster.builder(), registry, "console", "8");
+            other.close();
+            HawserMetrics.connect(cluster.builder(), registry, "console", "7").close();
+
+            try (Hawser next = HawserMetrics.connect(cluster.builder(), registry, "console", "7")) {
+                assertThat(closedGaugeOf("7")).isZero();
+                assertThat(closedGaugeOf("8")).isOne();
+                Reference.reachabilityFence(other);
+                Reference.reachabilityFence(next);
+            }
+        }
+    }
+
+    private double closedGaugeOf(String console) {
+        return registry.get("hawser.client.state")
+                .tags("console", console, "state", "closed")
+                .gauge()
+                .value();
     }
 
     @Test

@@ -49,9 +49,17 @@ final class TracedHawser implements Hawser {
             TransactionOptions options, Function<Transaction, T> body) {
         var spans = new TransactionSpans(tracer, options.label());
         try {
-            CompletableFuture<Outcome<T>> result = hawser.transactAsync(spans.withWaits(options), spans.withRuns(body));
-            // The caller gets a copy, since cancelling the stage that ends the span would leave the span open.
-            return result.whenComplete(spans::end).copy();
+            // A dependent stage would wrap what the body threw, and cancelling it would leave the span open.
+            var result = new CompletableFuture<Outcome<T>>();
+            hawser.transactAsync(spans.withWaits(options), spans.withRuns(body)).whenComplete((outcome, thrown) -> {
+                spans.end(outcome, thrown);
+                if (thrown == null) {
+                    result.complete(outcome);
+                } else {
+                    result.completeExceptionally(thrown);
+                }
+            });
+            return result;
         } catch (Throwable thrown) {
             spans.end(null, thrown);
             throw thrown;

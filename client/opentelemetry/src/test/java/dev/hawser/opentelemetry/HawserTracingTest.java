@@ -99,6 +99,17 @@ class HawserTracingTest {
     }
 
     @Test
+    void anAsynchronousCallFailsWithTheVeryThingThatItsBodyThrew() {
+        var thrown = new IllegalStateException("The slot is taken.");
+
+        var call = hawser.runAsync(tx -> {
+            throw thrown;
+        });
+
+        assertThat(call.handle((outcome, failure) -> failure).join()).isSameAs(thrown);
+    }
+
+    @Test
     void anAbortIsAnErrorWithItsReason() {
         assertThatThrownBy(() -> hawser.run(tx -> slots.onlyIfVersion(tx, "nowhere", "some version")))
                 .isInstanceOf(TransactionAbortedException.class);
