@@ -16,7 +16,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A force lets former voters lead beside the replicas to which their group has moved](a-force-revives-the-voters-of-an-unsettled-move.md) | none | lost data | fixed |
 | [A forced directory forgets a drain, and `status` advises emptying the only copies](a-forced-directory-forgets-a-drain.md) | none | lost data | fixed |
 | [A forced directory forgets a move, and the share goes back to an old copy](a-forced-directory-forgets-a-move.md) | none | lost data | fixed |
-| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | fixed |
+| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | partly fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
@@ -79,6 +79,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A second open returns a stale copy, in TypeScript](a-second-open-is-stale-in-typescript.md) | T11 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
+| [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
@@ -156,13 +157,14 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A large share with deletes never finishes its move](a-large-share-never-finishes-its-move.md) | K14 S8 | hang | fixed |
 | [A founder that comes late to its group counts as a lost disk](a-late-founder-counts-as-a-lost-disk.md) | found while checking the fixes for K6 and R3 | hang | fixed |
 | [A leader restarts itself for ever if the library's snapshot falls inside a long command](a-leader-restarts-itself-for-ever.md) | R13 | hang | fixed |
-| [A leader whose large messages do not get through keeps its place](a-leader-that-cannot-replicate-keeps-its-place.md) | none | hang | partly fixed |
+| [A leader whose large messages do not get through keeps its place](a-leader-that-cannot-replicate-keeps-its-place.md) | none | hang | fixed |
 | [A learner that is added again in the same term never catches up](a-learner-that-is-added-again-never-catches-up.md) | R12 | hang | fixed |
 | [One cut and one crash during a move stop a group for ever](a-learner-with-the-best-log-stops-elections.md) | R6 | hang | fixed |
 | [A loop of transactions hangs its process once a share is set aside](a-loop-of-refusals-hangs-node.md) | T6 | hang | fixed |
 | [A share's move fills the heaps, and waits for ever](a-move-fills-the-heap.md) | K7 S4 | hang | fixed |
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |
+| [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
 | [A share that has left for a group which a forced directory has lost is stuck](a-share-that-left-for-a-lost-group-is-stuck.md) | none | hang | fixed |
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
@@ -226,7 +228,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34 | broken promise | partly fixed |
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
 | [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
-| [Repeats swamp a narrow path that goes through a third server](repeats-swamp-a-relayed-path.md) | none | broken promise | open |
+| [Repeats swamp a narrow path that goes through a third server](repeats-swamp-a-relayed-path.md) | none | broken promise | fixed |
 | [`resolve` says unknown while the directory is down](resolve-needs-the-directory.md) | none | broken promise | partly fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
