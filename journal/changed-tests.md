@@ -121,4 +121,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `SlowLeaderTest.aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody` | It measured one second, with logs of 100 entries. Those keep overtaking the slow server, which then fetches checkpoints, and the rate dips for 0.3 s when these reach a certain size. The old code had that dip in nearly all of 31 seeds, just after that second. [Larger outcomes](bugs/views-against-real-time.md) brought it 1.4 s sooner, and 7 of the 31 failed. With checkpoints as far apart as they are shipped there is no dip, and 20 seeds gave the same rates before and after. The story now demands the same 80% in each of three seconds with those, and a second story demands it of the three together with tiny logs. | Checked by a tester: stricter with the shipped checkpoints, but **looser with tiny logs**, where one second may now fall well below 80% if the other two make up for it. The old demand fails narrowly: the seconds have 257, 290 and 290 commits against a calm 324. With no groups in the ledger they have 290, 266 and 291 against 326. So the dip was there before, and is now earlier and, by whole seconds, a little deeper. A lasting slowdown fails both stories. The other seeds were not run. |
 | `RivalOfARecalledDrainTest` | The [expected failure](bugs/a-forced-old-replica-beats-a-recalled-one.md) has lost its mark, and shares its setup with three new stories. The other stores now run on behind a cut while the old replica is forced. It demands that both commits succeed, that the count rises by one, and that `status` names the stopped replica. | Checked by a tester: stricter, as the old form passed if either commit failed. The old form, without its mark, also passes on the fixed code, with both commits confirmed. |
 | `ForgottenDrainTest` | The lost group of `loseAnAddedGroup` now holds a share, and the other shares get later commits. The [former expected failure](bugs/a-forced-directory-forgets-a-drain.md) also demands that all of those are kept. | Checked by a tester: stricter, as it only adds demands. All eight old stories, without the mark, also pass on the fixed code. |
+| `SlowLeaderTest.aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody` | It measured one second, with logs of 100 entries. Those keep overtaking the slow server, which then fetches checkpoints, and the rate dips for 0.3 s when these reach a certain size. The old code had that dip in nearly all of 31 seeds, just after that second. [Larger outcomes](bugs/views-against-real-time.md) brought it 1.4 s sooner, and 7 of the 31 failed. With checkpoints as far apart as they are shipped there is no dip, and 20 seeds gave the same rates before and after. The story now demands the same 80% in each of three seconds with those, and a second story demands it of the three together with tiny logs. | Checked by a tester: stricter with the shipped checkpoints, but **looser with tiny logs**, where one second may now fall well below 80% if the other two make up for it. The old demand fails narrowly: the seconds have 257, 290 and 290 commits against a calm 324. With no groups in the ledger they have 290, 266 and 291 against 326. So the dip was there before, and is now earlier and, by whole seconds, a little deeper. A lasting slowdown fails both stories. The other seeds were not run. *Since then,* `norForAMoment` makes the old demand with tiny logs of each of eight seconds, as an expected failure of the [open bug](bugs/planned-changes-on-busy-cores.md) that has the brake. |
+| `RivalOfARecalledDrainTest` | The [expected failure](bugs/a-forced-old-replica-beats-a-recalled-one.md) has lost its mark, and shares its setup with three new stories. The other stores now run on behind a cut while the old replica is forced. It demands that both commits succeed, that the count rises by one, and that `status` names the stopped replica. | Not yet checked by a second person. |
+| `ForgottenDrainTest` | The lost group of `loseAnAddedGroup` now holds a share, and the other shares get later commits. The [former expected failure](bugs/a-forced-directory-forgets-a-drain.md) also demands that all of those are kept. | Not yet checked by a second person. |
 | `VersionsTest.noneOfThemCanBeChangedOrRemoved` | A change to the value of a key that stands for several went to the first of them, which [could be the wrong one](bugs/keys-that-are-read-as-one-share-a-value.md). The test now demands a refusal. | Not yet checked. |

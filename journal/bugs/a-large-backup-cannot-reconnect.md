@@ -15,3 +15,4 @@ Reports: none. Harm: hang. State: fixed.
 **Test.** `ViewsTest.noMessageOfANewSessionNamesMoreSharesThanAGatewayTakes`, which failed before.
 
 **Review.** A tester took backups of 14,000 shares on real servers while the gateway was killed, and while a group of 4,667 was frozen for 6 s. Both equalled an undisturbed one. An operator's session with those shares went through kills of its gateway and outages of one and two groups, under transfers: no whole snapshot was torn, and all shares came back. **One flaw is left:** if the gateway and a group are lost together, the shares beyond the hello stay unavailable until that group is back, those of healthy groups too (11,269 for 4,667, twice of twice; not with 4,000 shares). By reading, each batch fails for its lost shares, and pulses do not report on shares that the session never held.
+That is mended: each batch now has the shares of one group (`sharesAreAskedForAgainByGroupSoThatALostOneKeepsNoOthersOut`, which failed before). So shares that return from several groups take one request for each.

@@ -241,6 +241,23 @@ class ViewsTest extends ClientStory {
     }
 
     @Test
+    void sharesAreAskedForAgainByGroupSoThatALostOneKeepsNoOthersOut() {
+        List<Integer> ids = IntStream.range(100, 5_000).boxed().toList();
+        client.openAsync(ids.stream().map(String::valueOf).toList());
+        gateway.send(
+                new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), ids),
+                new ToProcess.Groups(ids, ids.stream().map(id -> 1 + id % 2).toList()),
+                end(101));
+
+        reconnect();
+
+        assertThat(gateway.takeAll(ToGateway.Reopen.class))
+                .map(reopen ->
+                        reopen.shares().stream().map(id -> id % 2).distinct().count())
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
     void noViewShowsACommitInOneShareWhileItIsADoubtInAnother() {
         gateway.send(
                 entry(YARD, 101, MOVE, doubt(MOVE, "slot")), entry(BERTH, 102, MOVE, doubt(MOVE, "slot")), end(102));

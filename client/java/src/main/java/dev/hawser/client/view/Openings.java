@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -201,11 +202,16 @@ public final class Openings {
         }
     }
 
-    /** An operator's session may hold more shares than one request can name. */
+    /** A lost group fails a whole request, and an operator's session may hold more shares than one request can name. */
     private static List<List<LiveShare>> inBatches(List<LiveShare> shares) {
+        Map<Integer, List<LiveShare>> byGroup = new TreeMap<>();
+        shares.forEach(share -> byGroup.computeIfAbsent(share.group, unused -> new ArrayList<>())
+                .add(share));
         List<List<LiveShare>> batches = new ArrayList<>();
-        for (int from = 0; from < shares.size(); from += ToGateway.MAX_NAMED_SHARES) {
-            batches.add(shares.subList(from, Math.min(shares.size(), from + ToGateway.MAX_NAMED_SHARES)));
+        for (List<LiveShare> group : byGroup.values()) {
+            for (int from = 0; from < group.size(); from += ToGateway.MAX_NAMED_SHARES) {
+                batches.add(group.subList(from, Math.min(group.size(), from + ToGateway.MAX_NAMED_SHARES)));
+            }
         }
         return batches;
     }

@@ -126,11 +126,11 @@ final class SurveyedGroup {
                                         .ready()));
     }
 
-    /** Tells whether the leader counts on a voter that its server has not started, as one with an empty disk at first has not. */
+    /** Tells whether the leader counts on a voter that cannot vote yet, as it has not been started or is still rejoining. */
     boolean awaitsStartOn(int server) {
         ReplicaReport leading = byServer.get(leader);
         return leading != null
-                && !byServer.containsKey(server)
+                && (!byServer.containsKey(server) || roleOf(server) == Role.REJOINING)
                 && entry.wanted().contains(server)
                 && leading.status().voters().contains(server);
     }
@@ -194,7 +194,7 @@ final class SurveyedGroup {
                     .formatted(entry.number(), running()));
         }
         String effect = entry.number() == Directory.GROUP
-                ? "group 0 (the directory) has no majority, so shares cannot be created or listed, nor ids resolved"
+                ? "group 0 (the directory) has no majority, so shares cannot be created or listed"
                 : "group %d has no majority, so its shares are unavailable".formatted(entry.number());
         return Optional.of(effect + ". " + remedy());
     }

@@ -345,7 +345,8 @@ final class ReplicaSupervisor {
                     control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));
         } else if (welcome.contains(preferred) && paths.isProvenFor(preferred, group)) {
             handOver(List.of(preferred), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
-        } else if (!active.contains(control.self())) {
+        } else if (!active.contains(control.self())
+                || (preferred != control.self() && control.slowLeaders().isSlow(control.self()))) {
             handOver(withTimeToSpare(welcome), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
         } else if (welcome.contains(preferred) && paths.isFarBusier(preferred)) {
             explainWaitFor(preferred);

@@ -43,8 +43,8 @@ public final class SlowLeaders {
     private final Silence silence;
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
-    private int slowServer;
-    private long restsUntilMicros = Long.MIN_VALUE;
+    private volatile int slowServer;
+    private volatile long restsUntilMicros = Long.MIN_VALUE;
 
     public SlowLeaders(LongSupplier nowMicros, Paths paths) {
         this.paths = paths;
@@ -52,6 +52,7 @@ public final class SlowLeaders {
         this.nowMicros = nowMicros;
     }
 
+    /** Any thread may ask this. */
     public boolean isSlow(int server) {
         return server == slowServer && nowMicros.getAsLong() < restsUntilMicros;
     }

@@ -213,6 +213,10 @@ final class Site {
         return () -> starved.remove(id);
     }
 
+    void makeLate(int id, long micros) {
+        meshes.makeLate(id, micros);
+    }
+
     Runnable isolate(int id) {
         return network.partition(host(id)::equals, host -> !host.equals(host(id)));
     }

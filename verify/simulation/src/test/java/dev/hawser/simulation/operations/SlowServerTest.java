@@ -65,6 +65,26 @@ class SlowServerTest {
     }
 
     @Test
+    void andNamesItUntilThoseMayVote() {
+        site.settle();
+        site.crash(3);
+        site.wipe(3);
+        site.runFor(5);
+
+        site.makeLate(3, Micros.ofMillis(40));
+        site.start(3);
+        ClusterStatus status = site.status();
+        for (int polls = 0; !status.problems().isEmpty(); polls++) {
+            assertThat(polls).isLessThan(200);
+            status = site.status();
+        }
+
+        assertThat(status.groups())
+                .flatMap(ClusterStatus.GroupStatus::replicas)
+                .noneMatch(replica -> replica.role() == ClusterStatus.Role.REJOINING);
+    }
+
+    @Test
     void replicasThatTrailABusyLogByAMomentAreNoProblem() {
         site.settle();
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three servers lead a group each, and all groups are busy. */
 class SlowLeaderTest {
@@ -35,6 +36,29 @@ class SlowLeaderTest {
         int calm = slowAServerUntilItHasLostTheLead();
 
         assertThat(commitsInThreeSeconds().sum()).isGreaterThan(3 * calm * 8 / 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
+    void norForAMoment() {
+        int calm = slowAServerUntilItHasLostTheLead();
+
+        for (int second = 0; second < 8; second++) {
+            assertThat(commitsInASecond()).isGreaterThan(calm * 8 / 10);
+        }
+    }
+
+    @Test
+    void aSlowServerLosesTheLeadEvenToServersThatAreShortOfProcessorTime() {
+        SimulatedServer slow = story.leaderOf("share1");
+        List.of("share0", "share2")
+                .forEach(share -> story.leaderOf(share).process().starve(8_000));
+        story.passMillis(2_000);
+
+        story.cluster.meshes().makeLate(slow.id(), Micros.ofMillis(75));
+        story.passMillis(15_000);
+
+        assertThat(story.shares).noneMatch(share -> story.leaderOf(share).equals(slow));
     }
 
     /** Returns the commits in a second before that. */
