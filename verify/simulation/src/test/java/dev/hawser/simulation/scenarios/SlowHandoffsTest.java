@@ -11,10 +11,13 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,26 @@ class SlowHandoffsTest {
         awaitRounds(ROUNDS);
 
         assertEvenlyServed();
+    }
+
+    /** Each waits for its processor, now long and now hardly at all. So some ask for short leases, and are no quicker than the rest. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 150})
+    void writersThatAreAllShortOfProcessorTimeAreServedAlike(int lagMillis) {
+        options = HASTY.withDeadline(Duration.ofSeconds(3));
+        int[] commits = new int[CROWD];
+        for (int i = 0; i < CROWD; i++) {
+            SimulatedClient client = story.cluster.connect(story.cluster.newClient(lagMillis * 1_000), shares);
+            int index = i;
+            keepTrying(client, 0, () -> commits[index]++);
+        }
+        story.passMillis(3_000);
+        Arrays.fill(commits, 0);
+
+        story.cluster.await(() -> IntStream.of(commits).sum() >= 6 * CROWD, Micros.ofSeconds(40), () -> "the object changes hands");
+
+        IntSummaryStatistics served = IntStream.of(commits).summaryStatistics();
+        assertThat(served.getMax() - served.getMin()).isLessThanOrEqualTo(2);
     }
 
     /** A script is served by lot, so it is judged over enough tries to leave nothing to chance. */
@@ -126,21 +149,21 @@ class SlowHandoffsTest {
     private void startTrying(int pauseMillis) {
         crowd.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(40)));
         story.passMillis(1_000);
-        crowd.all.forEach(writer -> keepTrying(writer, Micros.ofMillis(pauseMillis)));
+        crowd.all.forEach(writer -> keepTrying(writer.client, Micros.ofMillis(pauseMillis), () -> writer.commits++));
         // At first all run out of time at one moment, and the few who have been served have the queue to themselves.
         awaitRounds(1);
         crowd.resetScore();
     }
 
-    private void keepTrying(Writer writer, long pauseMicros) {
-        var call = writer.client.hawser().runAsync(options, rewriting(writer.client));
-        writer.client.when(call, (outcome, failure) -> {
+    private void keepTrying(SimulatedClient client, long pauseMicros, Runnable onCommit) {
+        var call = client.hawser().runAsync(options, rewriting(client));
+        client.when(call, (outcome, failure) -> {
             if (isServed(outcome)) {
-                writer.commits++;
+                onCommit.run();
             } else {
                 failures++;
             }
-            writer.client.loop().schedule(pauseMicros, () -> keepTrying(writer, pauseMicros));
+            client.loop().schedule(pauseMicros, () -> keepTrying(client, pauseMicros, onCommit));
         });
     }
 

@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Slow and quick are relative, so nothing rests among writers that are all alike, however distant. A ticket is judged by the lease
  * that it asked for. That cannot be understated, since a turn ends with its lease. A ticket that lies far from both, the quick and the
  * slow turn, is served during the rest. If its turn is slow too it begins a shorter rest of its own, so rests inside rests soon end.
+ *
+ * <p>Where processors are short, leases are measured by chance, and those who ask for little are no quicker than the rest. So a turn must
+ * also be slow beside what such turns have lately taken.
  */
 final class Rests {
+    private static final double SMOOTHING = 1.0 / 4;
 
     private final long lapseMicros;
     private final StoreSettings settings;
@@ -34,6 +38,8 @@ final class Rests {
     private final List<Rest> running = new ArrayList<>();
     private final ClaimTable<Rest> restingKeys = new ClaimTable<>(Comparator.comparingLong(rest -> rest.number));
     private long restsBegun;
+    /** How long those turns have lately taken that ask for too little ever to be slow. One in several groups may have waited elsewhere, and does not count. */
+    private double quickTurnMicros;
 
     Rests(Queues queues, ToLongFunction<List<Claim>> latestWrite, StoreSettings settings, long lapseMicros) {
         this.lapseMicros = lapseMicros;
@@ -45,6 +51,9 @@ final class Rests {
     /** Begins a rest if the turn that has just ended was slow. */
     void onTurnEnded(Ticket holder, long nowMicros) {
         Rest rest = restAfter(holder, nowMicros);
+        if (holder.isInOneGroup() && !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
+            quickTurnMicros += SMOOTHING * (nowMicros - holder.grantedAtMicros - quickTurnMicros);
+        }
         if (rest != null) {
             restsBegun++;
             rest.seenWrite = latestWrite.applyAsLong(rest.claims);
@@ -117,7 +126,7 @@ final class Rests {
     /** Returns the rest that the holder would owe if its turn ended now, or null. A usual turn is over too soon to be searched for. */
     private @Nullable Rest restAfter(Ticket holder, long nowMicros) {
         long heldMicros = nowMicros - holder.grantedAtMicros;
-        if (heldMicros <= AskTurn.SPARE_LEASE_MICROS || !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
+        if (heldMicros <= Math.max(AskTurn.SPARE_LEASE_MICROS, settings.slowTurnFactor() * quickTurnMicros) || !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
             return null;
         }
         Set<Claim> wanted = new LinkedHashSet<>();
