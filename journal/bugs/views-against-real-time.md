@@ -47,8 +47,20 @@ That costs such an outcome 3 bytes more than its 11 for two groups, and a byte f
 While half of the stores are away, a commit that spanned a lost group may now resolve as unknown until they return. Checkpoints and the message `Fenced` have changed.
 
 *What is left to try.* The developer of that fix broke it with the same story. If a call on the third side merely *reads* what the commit wrote there, and returns, the same view follows. The commit itself has then been reported to nobody, but it precedes the call that read it.
-That call uses only a healthy share and cannot wait, and the group that is left out cannot be reached. A gateway that is late cannot tell such a leap from its own delay. So the warning must come from that group itself:
-a leader whose store has not lately been answered by a majority would name a side of its own accord, and a lane on a side would wait for that after each commit with a group that it leaves out. Stores run no time rounds today, and this has not been built.
+That call uses only a healthy share and cannot wait, and the group that is left out cannot be reached. A gateway that is late cannot tell such a leap from its own delay. So the warning must come from that group itself.
+A call that writes over the commit does the same. On paper two sides are enough, if the group that is left out has a majority but still awaits the outcome. One try at a story of that showed no wrong view.
+
+*An attempt* made both stories pass, and served the call on the healthy share. It had two rules:
+
+1. Leaders announce the time that their group has logged. Within 1.5 s of preparing or committing an attempt on several groups, a leader must have heard that every other group has logged its time. Else it names a side of those that have, or of itself alone while the attempt is undecided. A new leader owes that at once.
+2. Its answers say with which groups it has shared an attempt in the last 2.5 s. A lane that leaves out one of those holds its verdicts until that time is up. A call that only reads also needs a round with all its groups.
+
+A view then holds a commit that began after the reader returned only on an answer that was given after those 1.5 s, so it has the later time or there was a warning. This shows that a fix can keep promise 35.
+It was not kept, because it stalled views for 0.1 to 0.25 s where nothing was split, and so failed six stories of `BackToNormalTest`, `HandOverTest` and `LostGroupTest`. These are the likely causes, which were not traced, and what to try:
+
+- A new leader warns until the others' next announcements. It could hold its answers back for those few ticks instead, which extends no trust.
+- When a lost group returns, the sides of the healthy ones widen, and every view waits for a fresh round. Only views with the returning group need one.
+- A share that moves took neither duty with it. Its new group could act as a new leader does. No story covers that.
 
 **Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
@@ -68,7 +80,7 @@ A view with shares on both sides of a cut stands still at a gateway that hears b
 After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
 **Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing, a gateway that cannot relay and a `resolve` on a third side each failed without their own rule.
-Three are expected to fail: times across a total cut and after a lost disk in one, and the view after a read on a third side. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
+Four are expected to fail: times across a total cut and after a lost disk in one, and the view in two stories of a call that has read a commit of two sides. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
 

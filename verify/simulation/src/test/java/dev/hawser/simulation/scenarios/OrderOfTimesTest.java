@@ -332,9 +332,29 @@ class OrderOfTimesTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
     void norIfACallOnAThirdSideHasReadIt() {
-        assertThat(seenAfter((process, id) -> process.hawser()
-                        .runAsync(tx -> process.share("share0").counter("n").get(tx))))
-                .doesNotContain(List.of(0L, 1L));
+        List<Outcome<?>> outcomes = new ArrayList<>();
+
+        List<List<Long>> seen = seenAfter((process, id) -> process.hawser()
+                .runAsync(tx -> process.share("share0").counter("n").get(tx))
+                .thenAccept(outcomes::add));
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+        assertThat(outcomes).singleElement().as("the healthy share is served").isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
+    void norIfACallThereHasWrittenOverIt() {
+        List<Outcome<?>> outcomes = new ArrayList<>();
+
+        List<List<Long>> seen = seenAfter((process, id) -> process.hawser()
+                .runAsync(tx -> process.share("share0")
+                        .counter("n")
+                        .set(tx, 10 * process.share("share0").counter("n").get(tx)))
+                .thenAccept(outcomes::add));
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+        assertThat(outcomes).singleElement().as("the healthy share is served").isInstanceOf(Outcome.Committed.class);
     }
 
     /** A commit is in the first and the third store's groups, and a process learns of it from the third, which has lost the first. */

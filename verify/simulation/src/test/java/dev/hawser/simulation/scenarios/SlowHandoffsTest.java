@@ -74,7 +74,8 @@ class SlowHandoffsTest {
         story.passMillis(3_000);
         Arrays.fill(commits, 0);
 
-        story.cluster.await(() -> IntStream.of(commits).sum() >= 6 * CROWD, Micros.ofSeconds(40), () -> "the object changes hands");
+        story.cluster.await(
+                () -> IntStream.of(commits).sum() >= 6 * CROWD, Micros.ofSeconds(40), () -> "the object changes hands");
 
         IntSummaryStatistics served = IntStream.of(commits).summaryStatistics();
         assertThat(served.getMax() - served.getMin()).isLessThanOrEqualTo(2);
