@@ -1,5 +1,5 @@
 import { describe, expect, test, vi } from 'vitest';
-import type { Transaction } from '../src/index.js';
+import { Opaque, type Transaction } from '../src/index.js';
 import { parseId } from '../src/wire/id.js';
 import { useCluster } from './support/cluster.js';
 import { pass } from './support/scripted-cluster.js';
@@ -41,6 +41,21 @@ describe('on a real cluster', () => {
 
     expect(await outcome).toMatchObject({ status: 'committed' });
     expect(await late.tryTransact(fillIfEmpty('c'))).toMatchObject({ status: 'refused', reason: 'tooLarge' });
+  });
+
+  test('a guard on a nested record holds for a stored null that the copy has yet to show', async () => {
+    const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
+    const boxes = (await late.create('sealed')).map<{ status: string; seal: unknown }>('boxes');
+    await other.open('sealed');
+    proxy.hold('toProcess');
+    const seal = { id: 'a', tags: new Opaque(Uint8Array.of(0)) };
+    await other.transact((tx) => boxes.put(tx, 'a', { status: 'in', seal }));
+
+    const lift = { set: { status: 'lifted' }, onlyIf: { seal: { id: 'a' } } };
+    const outcome = late.tryTransact((tx) => boxes.update(tx, 'a', lift));
+    proxy.heal();
+
+    expect(await outcome).toMatchObject({ status: 'committed' });
   });
 
   test('a second open waits for what was confirmed before it', async () => {

@@ -114,7 +114,8 @@ export abstract class SharedCollection {
     // Expecting no plain value keeps the fields from being merged into one.
     const fields = encodePatch(onlyIf, withoutPlainValue());
     const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
-    if (matchesOnlyAsRead(writer.peek(key), fields)) {
+    // A nested record has several stored forms, so only a copy that is current can say whether it is the expected one.
+    if (matchesOnlyAsRead(isFlat(onlyIf) ? writer.peek(key) : writer.get(key), fields)) {
       // The leader compares bytes, so the key is read in place of a guard.
       writer.get(key);
     } else if (writer.writesTo(key).length === 0) {

@@ -778,6 +778,16 @@ class VersionsTest {
                 .isEqualTo(new Exact(2, 0.5, 1e300, Long.MAX_VALUE - 1));
     }
 
+    /** Another program may have stored that record in another form since the snapshot. */
+    @Test
+    void aGuardOnANestedRecordThatTheCopyDoesNotShowReadsItsKey() {
+        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
+
+        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("last", new Charge("Hull", FIVE)));
+
+        assertThat(bills.hasRead(KEY)).isTrue();
+    }
+
     /** TypeScript has only doubles. */
     @Test
     void anElementWithAFloatThatWasStoredAsADoubleCanBeRebuiltUnlessDigitsWouldBeLost() {
