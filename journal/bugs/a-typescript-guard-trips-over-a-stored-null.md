@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** Java stores such a null, TypeScript leaves it out, and the leader compares bytes.
 
-**Fix.** If the process's copy equals the guard once both are without nulls, the key is read in place of the guard, as for a negative zero. A tester of that fix showed that a copy which was a moment old still failed, so a guard with a built record in it now always reads its key. Java reads it if its copy does not show the guarded record.
+**Fix.** If the process's copy equals the guard once both are without nulls, the key is read in place of the guard, as for a negative zero. A tester of that fix showed that a copy which was a moment old still failed, so a guard with a built record in it now always reads its key. Java had the same fault the other way round, and reads it if its copy does not show the guarded record.
 
 **Cost.** Such an update can conflict with a change to another field.
 

@@ -18,4 +18,4 @@ Rebuilding an element of a nested list or set that has such a number is refused,
 
 **Review.** A tester ran 12,000 random edits and guards with one version of the types on real servers, with floats, doubles and decimals in lists, sets and maps. None was refused or changed. The keeping of a scale was only read.
 The fix had brought a new fault: once TypeScript had stored 12.3 in a `float` of a list's element, a Java program with the current types could not rebuild or replace that element. With 12.5, or before the fix, it could.
-That is mended: a double with no more digits than a `float` has no longer keeps its element from being rebuilt (`anElementWithAFloatThatWasStoredAsADoubleCanBeRebuiltUnlessDigitsWouldBeLost`, which failed before). One with more digits still does, with an error that says so.
+The first repair let such elements be rebuilt with rounded numbers, and a tester showed that this changed a newer program's doubles. Now the new element takes the digits of the dropped one, and is refused if several dropped ones would give it different digits (`aRebuiltElementKeepsTheDigitsOfItsFloats`, which failed before). That takes time for each pair of an added and a dropped element.

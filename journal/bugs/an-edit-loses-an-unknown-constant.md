@@ -30,7 +30,7 @@ The tester then ran twelve edits of constants and seven of sets on the second fi
 The developer of the third fix ran some 170,000 random edits of a record with seven places against a model. That found the default where a constant arrives. With it mended, each of 9,657 moves of an unknown constant was right or refused, no constant vanished, and none of 29,261 edits beside the constants was refused. Nobody else has tried that fix.
 
 **Review.** A tester ran the third fix on real servers. Of 12,000 random puts and guarded updates by a program with the current types, half of them on objects that an earlier client had written, none was refused or changed. A swap alone was refused.
-It was still lost without an error if the stored object lacked a field that the old program writes: an `int` that the new version has removed, a list that TypeScript left out, or an empty `Optional` of a list that an earlier client left out. The edit then changes the bytes, and so counts as another change. That is mended: an edit also changes nothing if it equals the stored record written back (`aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites`, which failed before).
+It was still lost without an error if the stored object lacked a field that the old program writes: an `int` that the new version has removed, a list that TypeScript left out, or an empty `Optional` of a list that an earlier client left out. The edit then changes the bytes, and so counts as another change. That is mended: an edit also changes nothing if the two records are the same once written back (`aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites` and the test after it, which failed before).
 The tester agrees that the calls above cannot be told apart. That shows that no fix keeps the promise of ordinary edits. Refusing them all would stop the loss, at the price of that promise. Plain Kotlin objects were only read.
 
 **For users.** An old Java program reads all enum constants that it does not know as one value, so a swap or copy of one is lost without an error if the same write also changes something else, or if the constant goes into a record that is built for another key, and so is such a swap of plain Kotlin objects inside a record.

@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the mappings of lists, sets and maps have in common. */
@@ -29,17 +31,41 @@ interface ContainerCodec extends Codec {
         for (Slice old : stored) {
             // An element that is unchanged may yet be written differently, as when it gains a field of this version.
             if (element.hides(old)
-                    && element.hides(ScalarCodec.withZerosForShortFloats(old))
+                    && !hidesOnlyDigits(element, old)
                     && !takeOne(kept, Values.copy(old))
                     && !takeOne(kept, element.encodeOver(element.decodeNullable(old), old))
                     && added.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
-                throw new MappingException(
-                        "This edit of a nested list or set drops an element with fields or digits that this "
-                                + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
-                                + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
-                                + "thing, remove the old element in one put, and add the new one in a second.");
+                throw new MappingException("This edit of a nested list or set drops an element with fields that this "
+                        + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
+                        + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
+                        + "thing, remove the old element in one put, and add the new one in a second.");
             }
         }
+    }
+
+    /**
+     * Encodes an element that was added, and may be a changed copy of one that was dropped. Its floats keep the digits of that one's, which
+     * does no harm if it is another thing. TypeScript stores such digits in most fractions.
+     */
+    static byte[] encodeAdded(Codec element, @Nullable Object item, List<Slice> dropped) {
+        byte[] fresh = element.encodeNullable(item);
+        Set<byte[]> forms = new TreeSet<>(Arrays::compareUnsigned);
+        for (Slice old : dropped) {
+            if (hidesOnlyDigits(element, old) && element.mayBeRebuiltFrom(item, old)) {
+                forms.add(element.encodeOver(item, old));
+            }
+        }
+        forms.remove(fresh);
+        if (forms.size() > 1) {
+            throw new MappingException("This edit of a nested list or set adds " + item + ", which may be a changed "
+                    + "copy of several elements whose numbers have more digits than a float. Declare those as double, "
+                    + "or change one element in each put.");
+        }
+        return forms.isEmpty() ? fresh : forms.iterator().next();
+    }
+
+    private static boolean hidesOnlyDigits(Codec element, Slice stored) {
+        return element.hides(stored) && !element.hides(ScalarCodec.withZerosForDoubles(stored));
     }
 
     /** Groups the elements or keys that this version knows by what they are read as. Several are read as one if they differ only in hidden parts. */

@@ -73,17 +73,20 @@ record ListCodec(Codec element) implements ContainerCodec {
                     .add(part);
         }
         List<byte[]> parts = new ArrayList<>();
-        List<@Nullable Object> added = new ArrayList<>();
+        Map<Integer, @Nullable Object> added = new HashMap<>();
         requireNoChoice((List<?>) value, stored, storedByValue);
         for (Object item : (List<?>) value) {
             Deque<Slice> equal = storedByValue.get(item);
             Slice match = equal == null ? null : equal.poll();
             if (match == null) {
-                added.add(item);
+                added.put(parts.size(), item);
             }
             parts.add(element.encodeOver(item, match));
         }
-        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.LIST, stored), parts, added);
+        List<Slice> dropped =
+                storedByValue.values().stream().flatMap(Deque::stream).toList();
+        added.forEach((place, item) -> parts.set(place, ContainerCodec.encodeAdded(element, item, dropped)));
+        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.LIST, stored), parts, added.values());
         return Values.ofParts(Tag.LIST, parts);
     }
 

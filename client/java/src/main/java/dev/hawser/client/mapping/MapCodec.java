@@ -97,11 +97,12 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
                 return;
             }
             dropped.remove(key);
+            boolean namesAHiddenOne = ContainerCodec.wasReadElsewhere(keys, key, equal.subList(0, 1));
             List<byte[]> written = ContainerCodec.encodeOverEqual(keys, key, equal);
             for (int i = 0; i < equal.size(); i++) {
                 byte[] old = Objects.requireNonNull(before.get(Values.copy(equal.get(i))));
                 pairs.put(written.get(i), i == 0 ? values.encodeOver(item, Slice.of(old)) : old);
-                if (i == 0 && equal.size() > 1 && !isUnchanged(item, Slice.of(old))) {
+                if (i == 0 && equal.size() > 1 && (namesAHiddenOne || !isUnchanged(item, Slice.of(old)))) {
                     throw standsForSeveral("changes the value of", key);
                 }
             }

@@ -109,11 +109,14 @@ final class MovedConstants {
     /** A record that is written back unchanged gains those fields of this version that the stored one lacks. */
     private static boolean isWrittenBackAs(RecordCodec record, byte[] before, byte[] after) {
         try {
-            Slice stored = Slice.of(before);
-            return Arrays.equals(after, record.encodeFields(record.decodeFields(stored), stored, new ByteWriter()));
+            return Arrays.equals(writtenBack(record, Slice.of(before)), writtenBack(record, Slice.of(after)));
         } catch (MappingException unreadable) {
             return false;
         }
+    }
+
+    private static byte[] writtenBack(RecordCodec record, Slice fields) {
+        return record.encodeFields(record.decodeFields(fields), fields, new ByteWriter());
     }
 
     /** Finds out what a record's constructor makes of the unknown constants in its fields. */

@@ -87,14 +87,9 @@ record ScalarCodec(
         return withZerosFor(part -> isNumber(part) || Tag.NULL.marks(part), value);
     }
 
-    /** Does that only for doubles with no more digits than a float has, as TypeScript stores in a field that is a float. */
-    static Slice withZerosForShortFloats(Slice value) {
-        return withZerosFor(ScalarCodec::isShortFloat, value);
-    }
-
-    private static boolean isShortFloat(Slice value) {
-        return Tag.FLOAT.marks(value)
-                && Double.parseDouble(Float.toString((float) Values.toDouble(value))) == Values.toDouble(value);
+    /** Does that only for the doubles, of which a {@code float} hides digits. */
+    static Slice withZerosForDoubles(Slice value) {
+        return withZerosFor(Tag.FLOAT::marks, value);
     }
 
     private static Slice withZerosFor(Predicate<Slice> isReplaced, Slice value) {

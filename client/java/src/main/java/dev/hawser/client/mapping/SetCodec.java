@@ -81,7 +81,11 @@ record SetCodec(Codec element) implements ContainerCodec {
                 parts.addAll(ContainerCodec.encodeOverEqual(element, item, equal));
             }
         }
-        parts.addAll(element.encodeEach(added));
+        Set<byte[]> kept = sorted(parts);
+        List<Slice> dropped = before.stream()
+                .filter(part -> !kept.contains(Values.copy(part)))
+                .toList();
+        added.forEach(item -> parts.add(ContainerCodec.encodeAdded(element, item, dropped)));
         ContainerCodec.requireNoneRebuilt(element, before, parts, added);
         return Values.ofParts(Tag.SET, sorted(parts));
     }

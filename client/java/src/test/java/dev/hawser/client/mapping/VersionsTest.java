@@ -493,6 +493,18 @@ class VersionsTest {
     }
 
     @Test
+    void andInAnUpdateThatNamesOnlySomeOfThoseFields() {
+        record Leg(Place from, Place to) {}
+        record OldLeg(OldPlace from, OldPlace to, int priority, int weight) {}
+        ShareWriter legs = shareWith(ObjectMapper.of(Leg.class).encode(new Leg(Place.CUSTOMS, Place.RAIL)));
+        ObjectMapper<OldLeg> older = ObjectMapper.of(OldLeg.class);
+        OldLeg leg = Objects.requireNonNull(older.get(legs, KEY));
+        Update swap = Update.set("from", leg.to()).andSet("to", leg.from()).andSet("priority", leg.priority());
+
+        assertRefused(() -> older.update(legs, KEY, swap));
+    }
+
+    @Test
     @ExpectedToFail(
             withExceptions = AssertionError.class,
             value = "The call is the same as that of the edit above, which must keep both where they are")
@@ -783,24 +795,38 @@ class VersionsTest {
     void aGuardOnANestedRecordThatTheCopyDoesNotShowReadsItsKey() {
         ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
 
-        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("last", new Charge("Hull", FIVE)));
+        ObjectMapper.of(Bill.class)
+                .update(bills, KEY, Update.set("weight", 2).onlyIf("last", new Charge("Hull", FIVE)));
 
         assertThat(bills.hasRead(KEY)).isTrue();
     }
 
     /** TypeScript has only doubles. */
     @Test
-    void anElementWithAFloatThatWasStoredAsADoubleCanBeRebuiltUnlessDigitsWouldBeLost() {
+    void aRebuiltElementKeepsTheDigitsOfItsFloats() {
         record Exact(String state, double tons) {}
-        record ExactLoad(List<Exact> boxes) {}
+        record ExactLoad(List<Exact> boxes, Set<Exact> spares) {}
         record Box(String state, float tons) {}
-        record Load(List<Box> boxes) {}
-        UnaryOperator<Load> lift =
-                load -> new Load(List.of(new Box("lifted", load.boxes().get(0).tons())));
+        record Load(List<Box> boxes, Set<Box> spares) {}
+        var stored = new ExactLoad(
+                List.of(new Exact("in", 12.3), new Exact("in", 0.1 + 0.2)), Set.of(new Exact("in", 12345.678)));
+        UnaryOperator<Box> lift = box -> new Box("lifted", box.tons());
 
-        assertThat(edited(new ExactLoad(List.of(new Exact("in", 12.3))), Load.class, lift))
-                .isEqualTo(new ExactLoad(List.of(new Exact("lifted", 12.3f))));
-        assertRefused(() -> edited(new ExactLoad(List.of(new Exact("in", 12.3456789012))), Load.class, lift));
+        assertThat(edited(
+                        stored,
+                        Load.class,
+                        load -> new Load(
+                                load.boxes().stream().map(lift).toList(),
+                                Set.of(lift.apply(load.spares().iterator().next())))))
+                .isEqualTo(new ExactLoad(
+                        List.of(new Exact("lifted", 12.3), new Exact("lifted", 0.1 + 0.2)),
+                        Set.of(new Exact("lifted", 12345.678))));
+
+        var alike = new ExactLoad(List.of(new Exact("in", 0.3), new Exact("out", 0.1 + 0.2)), Set.of());
+        assertRefused(() -> edited(
+                alike,
+                Load.class,
+                load -> new Load(load.boxes().stream().map(lift).toList(), Set.of())));
     }
 
     /** To a version that gives a missing field a default, a null is another value. */
@@ -870,6 +896,14 @@ class VersionsTest {
             return new OldQuay(1, Map.of(new OldStop("Oslo"), "CMAU3"));
         }));
         assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of())));
+    }
+
+    @Test
+    void norCanAHiddenOneBeGivenTheValueThatIsShown() {
+        OldStop second = ObjectMapper.of(OldStop.class)
+                .decode(ObjectMapper.of(NewStop.class).encode(new NewStop("Oslo", 2)));
+
+        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of(second, "MSKU1"))));
     }
 
     @Test
