@@ -29,6 +29,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Folders;
 import dev.hawser.launch.LocalCluster;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
@@ -43,6 +44,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -469,6 +471,47 @@ class BackupTest {
             assertThat(yards)
                     .map(yard -> hawser.locate(yard).group())
                     .containsExactlyInAnyOrder(1, 1, 2, 2, 3, 3, 4, 4);
+        }
+    }
+
+    @Test
+    void aRestorePlacesTheLargestSharesByTheBytesOfEachServerEvenIfItIsInterrupted() throws OutcomeUnknownException {
+        Map<String, Integer> megabytes = Map.of("yard", 2, "berth/1", 1, "berth/2", 1);
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            for (String name : megabytes.keySet()) {
+                SharedMap<Integer, byte[]> plans = hawser.create(name).map("plans", Integer.class, byte[].class);
+                hawser.run(tx -> IntStream.range(0, 11 * megabytes.get(name))
+                        .forEach(plan -> plans.put(tx, plan, new byte[100_000])));
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored =
+                TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(4).forRestore())) {
+            Hawser client = restored.connect();
+            InvocationHandler killedAfterAMove = (proxy, method, arguments) -> {
+                Object result = method.invoke(client, arguments);
+                if (method.getName().equals("admin") && arguments[0].equals("move")) {
+                    throw new IllegalStateException("killed");
+                }
+                return result;
+            };
+            var dying = (Hawser) Proxy.newProxyInstance(
+                    Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, killedAfterAMove);
+            Throwable ending = catchThrowable(() -> Restorer.restore(file, () -> dying));
+            assertThat(ending).hasMessage("killed");
+
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            Hawser hawser = restored.connect();
+            ClusterStatus status = Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
+            Map<List<Integer>, Integer> plansOfServer = new HashMap<>();
+            for (String name : megabytes.keySet()) {
+                int plans = hawser.transact(hawser.open(name).map("plans", Integer.class, byte[].class)::size);
+                plansOfServer.merge(
+                        status.groups().get(hawser.locate(name).group()).wanted(), plans, Integer::sum);
+            }
+            assertThat(plansOfServer.values()).containsExactly(22, 22);
         }
     }
 

@@ -6,21 +6,27 @@ import dev.hawser.RefusalReason;
 import dev.hawser.Share;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.backup.LargeShares.Placed;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.shares.ShareObjects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +46,11 @@ public final class Restorer {
 
     /** A smaller share weighs too little to be placed by its size. */
     private static final long SMALL_SHARE_BYTES = 4 << 10;
+
+    /** An empty share moves in a moment. One that has not is filled all the same, as its move is safe at any time. */
+    private static final Duration PATIENCE_WITH_MOVES = Duration.ofSeconds(30);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private static final int MOST_BLOCKS_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
@@ -92,7 +103,7 @@ public final class Restorer {
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 for (Change.Put put : block.objects()) {
-                    sizes[block.share()] += put.key().length() + put.object().length;
+                    sizes[block.share()] += ShareObjects.heldBytes(put.key(), put.object());
                 }
             }
         }
@@ -115,6 +126,7 @@ public final class Restorer {
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
         createLargestFirst(hidden, sizes);
+        placeLargeShares(manifest.shares(), sizes);
         Block block = file.nextBlock();
         for (int from = 0, to; from < hidden.size(); from = to) {
             to = endOfBatch(sizes, from);
@@ -146,6 +158,51 @@ public final class Restorer {
                         .forEach(Share::close);
             }
         }
+    }
+
+    /** Equal numbers do not even out a few very large shares, and groups have servers in common. So those are moved while they are empty. */
+    private void placeLargeShares(List<String> names, long[] sizes) {
+        long bytesOfAll = Arrays.stream(sizes).sum();
+        if (Arrays.stream(sizes).noneMatch(bytes -> LargeShares.isLarge(bytes, bytesOfAll))) {
+            return;
+        }
+        ClusterStatus cluster = statusAfterMoves(give("confirm-restore", order));
+        boolean fillingHasBegun = cluster.groups().stream().anyMatch(group -> group.objects() > 0);
+        if (fillingHasBegun || !cluster.movingShares().isEmpty()) {
+            return;
+        }
+        Map<String, Integer> groups = new HashMap<>();
+        ShareListing.fetch("", arguments -> hawser.admin("shares", arguments))
+                .shares()
+                .forEach(share -> groups.put(share.name(), share.group()));
+        List<Placed> created = IntStream.range(0, sizes.length)
+                .filter(share -> groups.containsKey(names.get(share)))
+                .mapToObj(share -> new Placed(names.get(share), sizes[share], groups.getOrDefault(names.get(share), 0)))
+                .toList();
+        long version = 0;
+        for (Placed move : LargeShares.moves(cluster, created)) {
+            hawser.admin("confirm-restore", order);
+            version = give("move", Json.write(Order.forMove(move.name(), move.group())));
+        }
+        statusAfterMoves(version);
+    }
+
+    private ClusterStatus statusAfterMoves(long directoryVersion) {
+        long start = System.nanoTime();
+        while (true) {
+            ClusterStatus status = Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
+            boolean ended = status.directoryVersion() >= directoryVersion
+                    && status.movingShares().isEmpty();
+            if (ended || System.nanoTime() - start > PATIENCE_WITH_MOVES.toNanos()) {
+                return status;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Gives an order, and returns the version of the directory that knows of it. */
+    private long give(String command, String arguments) {
+        return Json.read(hawser.admin(command, arguments), Order.Done.class).directoryVersion();
     }
 
     private Put put(String share, Block block) {
@@ -209,6 +266,11 @@ public final class Restorer {
                             + Objects.requireNonNullElse(failed.getCause(), failed)
                                     .getMessage(),
                     failed);
+        }
+        if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
+            throw new IllegalStateException(
+                    "The backup does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
+                            + " Raise their 'memory' and restart them, and then run the restore again. Or restore into a cluster with more stores.");
         }
         if (!(outcome instanceof Outcome.Committed)) {
             throw new IllegalStateException("The restore was interrupted: " + outcome + ". Run it again to go on.");
