@@ -16,3 +16,5 @@ Reports: none. Harm: hang. State: fixed.
 
 **Review.** A tester took backups of 14,000 shares on real servers while the gateway was killed, and while a group of 4,667 was frozen for 6 s. Both equalled an undisturbed one. An operator's session with those shares went through kills of its gateway and outages of one and two groups, under transfers: no whole snapshot was torn, and all shares came back. **One flaw is left:** if the gateway and a group are lost together, the shares beyond the hello stay unavailable until that group is back, those of healthy groups too (11,269 for 4,667, twice of twice; not with 4,000 shares). By reading, each batch fails for its lost shares, and pulses do not report on shares that the session never held.
 That is mended: each batch now has the shares of one group (`sharesAreAskedForAgainByGroupSoThatALostOneKeepsNoOthersOut`, which failed before). So shares that return from several groups take one request for each.
+
+**Review.** A tester reran that case on real processes: just the lost group's 4,667 shares were unavailable. Two sessions, of 8 and of 6,008 shares, then went through 28 outages of two or three of four groups, frozen or killed, some with their gateway, under 67,000 commits across two shares. Shares came back group by group. A watcher and a poller judged each pair of shares in 57,000 views, 35,000 of them partial. None was torn or went back, and all shares returned. A share that moves while its session is lost was not tried.

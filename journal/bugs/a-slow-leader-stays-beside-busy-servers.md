@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `SlowLeaderTest.aSlowServerLosesTheLeadEvenToServersThatAreShortOfProcessorTime`, which failed before.
+
+**Review.** A tester reran the case twice on real processes. The slow store had lost its leads at the first look, after 14 and 9 s, the rate came back to about 20 commits a second, and no call failed. In a third run only one other store was busy. That one was found slow first, and as only one server counts as slow at a time, the leader with slow links then kept its groups for 69 s, at 4 commits a second. That rule is older than this fix, and the run was not repeated.

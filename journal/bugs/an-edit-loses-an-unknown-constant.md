@@ -33,4 +33,6 @@ The developer of the third fix ran some 170,000 random edits of a record with se
 It was still lost without an error if the stored object lacked a field that the old program writes: an `int` that the new version has removed, a list that TypeScript left out, or an empty `Optional` of a list that an earlier client left out. The edit then changes the bytes, and so counts as another change. That is mended: an edit also changes nothing if the two records are the same once written back (`aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites` and the test after it, which failed before).
 The tester agrees that the calls above cannot be told apart. That shows that no fix keeps the promise of ordinary edits. Refusing them all would stop the loss, at the price of that promise. Plain Kotlin objects were only read.
 
+**Review.** A tester reran the swaps beside a missing field on a real server, and tried them in nested records, map values and updates. All were refused but an update that named one of two missing fields, which is refused since a second repair. A change beside the constants, and a put of the record that was read, still commit.
+
 **For users.** An old Java program reads all enum constants that it does not know as one value, so a swap or copy of one is lost without an error if the same write also changes something else, or if the constant goes into a record that is built for another key, and so is such a swap of plain Kotlin objects inside a record.

@@ -16,3 +16,5 @@ TypeScript reads each key whole, as an object of its own, and has no such fault.
 **Test.** In `VersionsTest`: `entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues` and the two tests after it. All failed before the fix. The tester's cases no longer show it on a real server.
 
 **Review.** A tester ran it on real servers. Random edits of maps with record keys, with one version of the types, were all right. But when an old program put a value under a key that it had read from another field, and that was the second of two keys read as one, the value replaced that of the first, without an error.
+
+**Review.** A tester reran those cases on a real server, and they are refused. So is, since a second repair, giving the second key the value that the first has, which had done nothing. Edits beside such a key commit and keep its entries, also if the map is rebuilt.

@@ -40,4 +40,4 @@ On six real stores, two of the directory's three were killed. Ten unused ids res
 - In a restored cluster without its directory, the old cluster's ids were *expired*, and 1,400 new ones resolved in 3.2 s. A gateway that was restarted or emptied meanwhile answered as well.
 - Two storms under load took the directory away, five times just after an order to grow. The checker found nothing in 13,084 commits and 1,259 races with one id.
 
-A group's number that is given out twice was only read, as were wide fences and the number's place in a checkpoint. `hawser status` still says that ids cannot be resolved while the directory is down.
+A group's number that is given out twice was only read, as were wide fences and the number's place in a checkpoint. `hawser status` still said that ids cannot be resolved while the directory is down. A tester saw on real processes that it no longer does.
