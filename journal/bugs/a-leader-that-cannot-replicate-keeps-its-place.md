@@ -20,4 +20,8 @@ A leader whose link carries a full append to each follower within about 1.4 s (s
 cover the rest, bursts and slow receivers. On real servers, all calls of both cases now commit, the second at 2 and 8 Mbit/s. With all links at 2, 8 or 20 Mbit/s no leader gave way.
 
 **Review.** A tester reran the first case on real servers, with and without TLS, and all calls committed. A commit of 5 MB at 20 Mbit/s still took under 15 s, and an empty server still fetched 60 MB at 40 Mbit/s in 23 s.
-Five more commits of 3 or 5 MB, on links of 8 to 20 Mbit/s with queues of up to 350 ms or 3% loss, ran once each before and after the fix. They took 9 to 30 s before and 9 to 33 s after, with no storm of elections. That was before the fix of the second case, which nobody else has tried yet.
+Five more commits of 3 or 5 MB, on links of 8 to 20 Mbit/s with queues of up to 350 ms or 3% loss, ran once each before and after the fix. They took 9 to 30 s before and 9 to 33 s after, with no storm of elections. That was before the fix of the second case.
+
+**Review.** A tester read the second fix and ran it on real servers. At 2 Mbit/s the leader gave way, and a commit of 3 MB took 6 s. With commits of 1 to 3 MB on fast links, no leader gave way in 18 s each of a starved leader, starved cores,
+a stuttering leader, one slow disk and three slow disks, though there were ordinary elections. `LargeTransactionTest` passed five times out of five on busy cores. Under a recorded load, a leader gave way in two of three narrow spells, and no data was lost.
+In a second such run, on overloaded cores, it gave way in none of three, and ordinary elections returned the lead to it. The cause of that was not examined.

@@ -16,3 +16,7 @@ The leader ends that once its term has begun, so an ordinary failover is as befo
 **Cost.** The protocol between servers has one more message. A way round has one stop, so replicas that are further apart still wait. A follower that is cut off from its leader still falls behind, and `/ready` does not show a cut between followers. A server that has just started names a cut only after some seconds.
 
 **Test.** The three tests about restarts and the status in `PartialCutTest`, which fail without the fix. The tester's case on three real servers now has the warning, and no call fails.
+
+**Review.** A tester read the change and reran the case on five real servers with ten groups. Every group had a leader again while the cut lasted, `status` named the cut, and all confirmed calls were kept. Of 737 calls, 22 failed around the restart, when a group has no direct majority.
+Six more kills and restarts beside a cut, one-way or both ways, ran on three stores under a recorded load. Each time all groups had leaders again before the path was mended, and no data was lost.
+Without a cut, `status` named none on starved cores and slow disks. `status --wait` also ended well after restarts, a kill, pauses, an empty disk and a new server. Forcing beside a cut was not tried.
