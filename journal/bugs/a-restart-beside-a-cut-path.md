@@ -17,6 +17,6 @@ The leader ends that once its term has begun, so an ordinary failover is as befo
 
 **Test.** The three tests about restarts and the status in `PartialCutTest`, which fail without the fix. The tester's case on three real servers now has the warning, and no call fails.
 
-**Review.** A tester read the change and reran the case on five real servers with ten groups. Every group had a leader again while the cut lasted, `status` named the cut, and all confirmed calls were kept. Of 737 calls, 22 failed around the restart, when a group has no direct majority.
+**Review.** A tester read the change and reran the case on five real servers with ten groups. Every group had a leader again while the cut lasted, `status` named the cut, and all confirmed calls were kept. 715 calls committed and 22 failed. The five that were printed were refused as unavailable around the restart.
 Six more kills and restarts beside a cut, one-way or both ways, ran on three stores under a recorded load. Each time all groups had leaders again before the path was mended, and no data was lost.
 Without a cut, `status` named none on starved cores and slow disks. `status --wait` also ended well after restarts, a kill, pauses, an empty disk and a new server. Forcing beside a cut was not tried.
