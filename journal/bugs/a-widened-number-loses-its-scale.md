@@ -18,6 +18,6 @@ Rebuilding an element of a nested list or set that has such a number is refused,
 
 **Review.** A tester ran 12,000 random edits and guards with one version of the types on real servers, with floats, doubles and decimals in lists, sets and maps. None was refused or changed. The keeping of a scale was only read.
 The fix had brought a new fault: once TypeScript had stored 12.3 in a `float` of a list's element, a Java program with the current types could not rebuild or replace that element. With 12.5, or before the fix, it could.
-The first repair let such elements be rebuilt with rounded numbers, and a tester showed that this changed a newer program's doubles. Now the new element takes the digits of the dropped one, and is refused if several dropped ones would give it different digits (`aRebuiltElementKeepsTheDigitsOfItsFloats`, which failed before). That takes time for each pair of an added and a dropped element.
+The first repair let such elements be rebuilt with rounded numbers, and a tester showed that this changed a newer program's doubles. Now the new element takes the digits of the dropped one, and is refused if several dropped ones would give it different digits (`aRebuiltElementKeepsTheDigitsOfItsFloats` and `rebuiltElementsMayShareTheValueOfAFloat`, which failed before). That takes time for each pair of an added and a dropped element.
 
 **Review.** A tester ran the second repair on a real server. Five doubles kept their digits in a rebuilt element, an unknown field was still refused, and 6,000 random edits with one version of the types were right. At that commit it refused too much: two elements with different weights and the same height of 2.6 could not be rebuilt in one put. Sets with such digits were only read.

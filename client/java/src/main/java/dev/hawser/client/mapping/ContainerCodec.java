@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the mappings of lists, sets and maps have in common. */
@@ -50,18 +51,26 @@ interface ContainerCodec extends Codec {
     static byte[] encodeAdded(Codec element, @Nullable Object item, List<Slice> dropped) {
         byte[] fresh = element.encodeNullable(item);
         Set<byte[]> forms = new TreeSet<>(Arrays::compareUnsigned);
+        forms.add(fresh);
         for (Slice old : dropped) {
             if (hidesOnlyDigits(element, old) && element.mayBeRebuiltFrom(item, old)) {
                 forms.add(element.encodeOver(item, old));
             }
         }
-        forms.remove(fresh);
-        if (forms.size() > 1) {
-            throw new MappingException("This edit of a nested list or set adds " + item + ", which may be a changed "
-                    + "copy of several elements whose numbers have more digits than a float. Declare those as double, "
-                    + "or change one element in each put.");
+        return forms.stream()
+                .filter(form -> forms.stream().allMatch(other -> keepsAllOf(other, form, fresh)))
+                .findFirst()
+                .orElseThrow(() -> new MappingException("This edit of a nested list or set adds " + item + ", which may "
+                        + "be a changed copy of several elements whose numbers have more digits than a float. Declare "
+                        + "those as double, or change one element in each put."));
+    }
+
+    /** Returns whether a form of an element differs from the fresh one wherever another does, and in the same way. */
+    private static boolean keepsAllOf(byte[] other, byte[] form, byte[] fresh) {
+        if (other.length != fresh.length || form.length != fresh.length) {
+            return Arrays.equals(other, form) || Arrays.equals(other, fresh);
         }
-        return forms.isEmpty() ? fresh : forms.iterator().next();
+        return IntStream.range(0, fresh.length).allMatch(i -> other[i] == fresh[i] || other[i] == form[i]);
     }
 
     private static boolean hidesOnlyDigits(Codec element, Slice stored) {

@@ -801,6 +801,29 @@ class VersionsTest {
         assertThat(bills.hasRead(KEY)).isTrue();
     }
 
+    @Test
+    void andSoDoesOneThatTheCopyShows() {
+        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
+
+        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("last", BILL.last()));
+
+        assertThat(bills.hasRead(KEY)).isTrue();
+    }
+
+    @Test
+    void rebuiltElementsMayShareTheValueOfAFloat() {
+        record Exact(String state, double tons, double height) {}
+        record ExactLoad(List<Exact> boxes) {}
+        record Box(String state, float tons, float height) {}
+        record Load(List<Box> boxes) {}
+        var stored = new ExactLoad(List.of(new Exact("in", 12.3, 2.6), new Exact("in", 7.1, 2.6)));
+
+        assertThat(edited(stored, Load.class, load -> new Load(load.boxes().stream()
+                        .map(box -> new Box("out", box.tons(), box.height()))
+                        .toList())))
+                .isEqualTo(new ExactLoad(List.of(new Exact("out", 12.3, 2.6), new Exact("out", 7.1, 2.6))));
+    }
+
     /** TypeScript has only doubles. */
     @Test
     void aRebuiltElementKeepsTheDigitsOfItsFloats() {
