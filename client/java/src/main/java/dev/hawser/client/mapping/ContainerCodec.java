@@ -60,9 +60,10 @@ interface ContainerCodec extends Codec {
         return forms.stream()
                 .filter(form -> forms.stream().allMatch(other -> keepsAllOf(other, form, fresh)))
                 .findFirst()
-                .orElseThrow(() -> new MappingException("This edit of a nested list or set adds " + item + ", which may "
-                        + "be a changed copy of several elements whose numbers have more digits than a float. Declare "
-                        + "those as double, or change one element in each put."));
+                .orElseThrow(
+                        () -> new MappingException("This edit of a nested list or set adds " + item + ", which may "
+                                + "be a changed copy of several elements whose numbers have more digits than a float. Declare "
+                                + "those as double, or change one element in each put."));
     }
 
     /** Returns whether a form of an element differs from the fresh one wherever another does, and in the same way. */

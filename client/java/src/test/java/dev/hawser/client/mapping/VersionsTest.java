@@ -818,9 +818,12 @@ class VersionsTest {
         record Load(List<Box> boxes) {}
         var stored = new ExactLoad(List.of(new Exact("in", 12.3, 2.6), new Exact("in", 7.1, 2.6)));
 
-        assertThat(edited(stored, Load.class, load -> new Load(load.boxes().stream()
-                        .map(box -> new Box("out", box.tons(), box.height()))
-                        .toList())))
+        assertThat(edited(
+                        stored,
+                        Load.class,
+                        load -> new Load(load.boxes().stream()
+                                .map(box -> new Box("out", box.tons(), box.height()))
+                                .toList())))
                 .isEqualTo(new ExactLoad(List.of(new Exact("out", 12.3, 2.6), new Exact("out", 7.1, 2.6))));
     }
 

@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +36,10 @@ class SlowLeaderTest {
     void andWithTinyLogsDelaysNobodyForLong() {
         int calm = slowAServerUntilItHasLostTheLead();
 
-        assertThat(commitsInThreeSeconds().sum()).isGreaterThan(3 * calm * 8 / 10);
+        IntSummaryStatistics seconds = commitsInThreeSeconds().summaryStatistics();
+
+        assertThat(seconds.getSum()).isGreaterThan(3 * calm * 8 / 10);
+        assertThat(seconds.getMin()).isGreaterThan(calm * 3 / 4);
     }
 
     @Test
