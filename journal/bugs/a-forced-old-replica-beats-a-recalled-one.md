@@ -12,13 +12,17 @@ In a story the same happened though the directory was never forced, and with thr
 **Fix.** A leader is a *stranger* if its log lacks the group's floor, and either its own server or half of its voters are not holders. It then does not begin to serve, changes no voters, and tells the directory nothing. It stops, and keeps its files, once a fresh directory agrees and it has proved its lead, as a deposed leader looks the same.
 A server ignores the announcements of a leader that its directory does not name as a holder, unless that leader has a later version.
 
-**What is left.** A tester of this fix moved one of three replicas, put two of the old three back from copies, and forced them behind a cut. The other two went on confirming. When the cut healed the forced pair won, as most of its voters are holders, and a count fell from 301 to 1. If the drained server leads the pair, it can stop a true replica before it stops itself.
+**A second way.** A tester of this fix moved one of three replicas, put two of the old three back from copies, and forced them behind a cut. The other two went on confirming. When the cut healed the forced pair won, as most of its voters are holders, and a count fell from 301 to 1. If the drained server led the pair, it could stop a true replica before it stopped itself.
 
-**Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out.
+**Its fix.** What counts is who follows the leader. One that lacks the floor goes on only once a majority of its voters are holders *and* hold its first entry. That majority overlaps any that the holders could form by themselves, and a force by the present directory has it, as it orders only holders.
+A forced leader that owes its majority to a server that has left stops. So does a forced follower of such a server, or its log would pass for the best in the next force.
+Meanwhile the true replicas hold out (`Defence`). One that holds the floor of a group that has moved ignores a forced candidate, and a forced leader that contradicts it, for 20 election timeouts in each term. An order to force it that knew of the floor ends that, and so does a floor that it lacks.
+The first form held out for ever. A rightful leader that needed that very replica as a voter then never raised the floor, and `status` named no problem.
 
-**Test.** `RivalOfARecalledDrainTest`, whose four stories lost a commit before the fix. The first was the expected failure. The tester's two stories on real servers, run once each, now keep the count at 302. `soItDoesIfOnlyOneOfThreeReplicasHasMoved` is the expected failure for what is left.
+**What is left** (by reading). The forced replicas learn what they are from the directory. If they reach the true ones but no directory for longer than those hold out, a true replica stops as before, and keeps its files. The same goes for forced replicas that restart and elect nobody, or whose leader fails just then: they do not stop until a true leader reaches them. If the true replicas need a force before that, it can go on from the forced log. The directory's own group has none of these rules.
 
-**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, the forced replicas can win when they meet, and what the others confirmed is then only in their stopped replicas' files, so make sure that the missing servers are off before you force.
+**Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out. In a group that has ever moved, a replica that a rightful force has left out may stop, or vote, some nine seconds later than it did.
 
-**Review.** A tester ran real servers under load with no force, through drains, grows, removals, kills, freezes and cuts: three runs of about three minutes, with one replica and with three, and over 300 moved replicas. No replica stopped, and no promise was broken. With one replica the count stayed at 302, whether the directory was forced or not.
-With three replicas of which one had moved, the two old ones were forced behind a cut, and the other two then confirmed commits. Where the forced leader was still a holder, it won at the heal and a count fell from 301 to 1, in both runs. The true replicas kept their files. Where it was not, it stopped, but in two of four runs it had first stopped a true replica, and the group had no leader. Without the force the count stayed at 301.
+**Test.** `RivalOfARecalledDrainTest`, whose first four stories lost a commit before the first fix. The tester's two stories on real servers, run once each, then kept the count at 302. Of the second way, `soItDoesIfOnlyOneOfThreeReplicasHasMoved` lost a commit or the leader before its fix, and `aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies` failed on the first form of that. The tester's story on real servers, run once with each of the two as the forced leader, now keeps the count at 301.
+
+**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, and the directory is down or servers fail when the two sides meet, a further force can go on without what the others confirmed, so make sure that the missing servers are off before you force.

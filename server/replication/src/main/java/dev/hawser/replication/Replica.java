@@ -75,6 +75,16 @@ public interface Replica {
     /** Tells whether it has applied this very entry. One that is too old to tell is taken to be the same. */
     boolean hasApplied(Position entry);
 
+    /** Tells whether it leads, and would have a majority with none but these servers. */
+    boolean isFollowedAmong(List<Integer> servers);
+
+    /**
+     * Names the directory's floor of a group that has moved. While the replica holds that entry, it ignores for some seconds a forced
+     * candidate, and a forced leader that lacks its commits. An order to force this replica that knew of the floor ends that. The caller repeats
+     * it with later floors.
+     */
+    void defend(Position floor);
+
     /** Tells whether the group was seen, in this run or an earlier one, to have gone on without commits that are here. */
     boolean isOutlived();
 

@@ -56,6 +56,8 @@ final class ReplicaSupervisor {
     private long cpuMicrosAtPublishing;
     private long outageId;
     private int handOvers;
+    private int lastLeader;
+    private int lastLeadersTerm;
     private boolean hasReadAfresh;
     private boolean stopping;
     private boolean closed;
@@ -181,9 +183,18 @@ final class ReplicaSupervisor {
         onStatus.accept(status);
         if (status.leader() != 0) {
             outageId++;
+            lastLeader = status.leader();
+            lastLeadersTerm = status.term();
         }
         passOnFloor();
         Directory directory = control.copy().latest();
+        if (directory != null && hasFollowedAStrangerTo(directory)) {
+            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
+                if (hasFollowedAStrangerTo(fresh)) {
+                    stopAsRival();
+                }
+            });
+        }
         if (status.role() != Role.LEADER || directory == null) {
             if (!stopping) {
                 // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
@@ -194,7 +205,7 @@ final class ReplicaSupervisor {
             }
             return;
         }
-        if (isStrangerTo(directory)) {
+        if (isInDoubtBy(directory)) {
             checking.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
                     fresh -> step(fresh, status.term()));
@@ -203,7 +214,7 @@ final class ReplicaSupervisor {
         if (service.awaitsDirectory()) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 // This group and the directory may have lost the same move, of which then only its target knows.
-                if (fresh.layout().unheardGroups().isEmpty() && !isStrangerTo(fresh)) {
+                if (fresh.layout().unheardGroups().isEmpty() && !isInDoubtBy(fresh)) {
                     service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
                 }
             });
@@ -245,6 +256,7 @@ final class ReplicaSupervisor {
             // Until the directory knows of its first leader, an added group could start again from empty disks.
             GroupEntry entry = directory.layout().group(group);
             service.holdBack(entry.addedIn() != 0 && !entry.led());
+            replica.defend(group != Directory.GROUP && entry.move() > 0 ? entry.floor() : Position.START);
         }
         if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
@@ -283,6 +295,12 @@ final class ReplicaSupervisor {
         if (isStrangerTo(fresh)) {
             // A leader that has merely been deposed looks the same, but has no majority.
             rounds.proveLead(replica, () -> stopAsRival(term));
+        } else if (isInDoubtBy(fresh)) {
+            // A forced log that owes its majority to a server that has left must not pass for the best one in a later
+            // force.
+            if (isForcedSince(entry, term) && replica.isFollowedAmong(status.voters())) {
+                stopAsRival(term);
+            }
         } else if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
         } else if (mustSettle(status, entry)) {
@@ -306,14 +324,49 @@ final class ReplicaSupervisor {
                 || 2 * voters.stream().filter(entry.holders()::contains).count() <= voters.size();
     }
 
+    /**
+     * A leader that lacks the floor may go on only with a majority of holders. If it needs a server that has left, the holders may have a
+     * leader of their own.
+     */
+    private boolean isInDoubtBy(Directory directory) {
+        GroupEntry entry = directory.layout().group(group);
+        return isStrangerTo(directory)
+                || (group != Directory.GROUP
+                        && !replica.hasApplied(entry.floor())
+                        && !replica.isFollowedAmong(entry.holders()));
+    }
+
+    /** Tells whether this replica has its log from a forced leader that lacks the floor, and whose server the group has left. */
+    private boolean hasFollowedAStrangerTo(Directory directory) {
+        GroupEntry entry = directory.layout().group(group);
+        if (closed || group == Directory.GROUP || !isForcedSince(entry, lastLeadersTerm)) {
+            return false;
+        }
+        Position committed = replica.committed();
+        return replica.status().role() == Role.FOLLOWER
+                && lastLeader != control.self()
+                && !entry.holders().contains(lastLeader)
+                && committed.term() == lastLeadersTerm
+                && replica.hasApplied(committed)
+                && !replica.hasApplied(entry.floor());
+    }
+
+    private static boolean isForcedSince(GroupEntry entry, int term) {
+        return term - entry.floor().term() >= Replica.TELLING_TERMS;
+    }
+
     private void stopAsRival(int term) {
         if (leads(replica.status(), term)) {
-            LOG.error(
-                    "Group {} has moved to other servers, but the replica here has gone on from an old copy. The replica"
-                            + " stops, and keeps its files: see 'hawser status'.",
-                    group);
-            replica.stop();
+            stopAsRival();
         }
+    }
+
+    private void stopAsRival() {
+        LOG.error(
+                "Group {} has moved to other servers, but the replica here has gone on from an old copy. The replica"
+                        + " stops, and keeps its files: see 'hawser status'.",
+                group);
+        replica.stop();
     }
 
     private void settle(GroupEntry entry, int term) {
@@ -378,7 +431,7 @@ final class ReplicaSupervisor {
 
     /** The floor is raised after a force too. The next force then goes on beyond this one's terms, even if no log is left to show them. */
     private static boolean mustSettle(ReplicaStatus status, GroupEntry entry) {
-        return !entry.led() || entry.isMoving() || status.term() - entry.floor().term() >= Replica.TELLING_TERMS;
+        return !entry.led() || entry.isMoving() || isForcedSince(entry, status.term());
     }
 
     private static boolean hasWantedVoters(ReplicaStatus status, GroupEntry entry) {

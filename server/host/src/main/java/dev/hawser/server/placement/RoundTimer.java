@@ -94,6 +94,16 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public boolean isFollowedAmong(List<Integer> servers) {
+                return replica.isFollowedAmong(servers);
+            }
+
+            @Override
+            public void defend(Position floor) {
+                replica.defend(floor);
+            }
+
+            @Override
             public boolean isOutlived() {
                 return replica.isOutlived();
             }

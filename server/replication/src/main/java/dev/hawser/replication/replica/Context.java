@@ -39,6 +39,8 @@ final class Context {
     private @Nullable Fork fork;
     private boolean acceptsLoss;
     private Position leastAccepted = Position.START;
+    private Position defendedFloor = Position.START;
+    private Position orderedFloor = Position.START;
     private int rejoiningVotes;
     private boolean foundedAnew;
     private boolean completing;
@@ -140,6 +142,20 @@ final class Context {
 
     void learnFloor(Position floor) {
         directorysFloor = floor;
+    }
+
+    void defend(Position floor) {
+        defendedFloor = floor;
+    }
+
+    /** Notes the floor that was known to an operator's order to force this replica. */
+    void noteOrder(Position floor) {
+        orderedFloor = floor;
+    }
+
+    /** Returns the floor for the {@link Defence}, or the start of the log if there is none or an order that knew of it has waived it. */
+    Position defendedFloor() {
+        return orderedFloor.isBefore(defendedFloor) ? defendedFloor : Position.START;
     }
 
     /** Tells whether the directory has been asked since this replica started, or an operator has waived that. */

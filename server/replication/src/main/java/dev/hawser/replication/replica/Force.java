@@ -73,6 +73,7 @@ final class Force {
     void order(Reach surveyed, Position surveyedFloor) {
         this.surveyed = surveyed;
         this.surveyedFloor = surveyedFloor;
+        context.noteOrder(surveyedFloor);
         votesBeforeOrder = context.rejoiningVotes();
         if (!ordered) {
             ordered = true;

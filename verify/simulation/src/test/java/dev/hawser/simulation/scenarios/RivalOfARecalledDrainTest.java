@@ -13,7 +13,8 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
@@ -60,29 +61,56 @@ class RivalOfARecalledDrainTest {
         assertNothingIsLostBy(heal);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md",
-            withExceptions = AssertionError.class)
-    void soItDoesIfOnlyOneOfThreeReplicasHasMoved() {
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0"})
+    void soItDoesIfOnlyOneOfThreeReplicasHasMoved(int drained, int kept) {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
-        drainAndForce(List.of(old.get(1)), old.subList(0, 2));
+        drainAndForce(List.of(old.get(drained)), List.of(old.get(drained), old.get(kept)));
         story.passMillis(10_000);
 
         assertNothingIsLostBy(heal);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0"})
+    void soItDoesIfTheOthersMustBeForcedAfterwards(int drained, int kept) {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(List.of(old.get(drained)), List.of(old.get(drained), old.get(kept)));
+        story.passMillis(10_000);
+        SimulatedServer third = story.cluster.server(old.get(2));
+
+        assertNothingIsLostBy(() -> {
+            third.cutPower();
+            heal.run();
+            third.start();
+            story.passMillis(10_000);
+            admin("force-rejoin", Order.forGroup(3));
+        });
+    }
+
+    @Test
+    void aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drain(old.subList(0, 1));
+        SimulatedServer heir = status().groups().get(3).wanted().stream()
+                .filter(id -> !old.contains(id))
+                .map(story.cluster::server)
+                .findFirst()
+                .orElseThrow();
+        addOne();
+        heir.cutPower();
+        startAndForce(old.subList(1, 3).stream().map(story.cluster::server).toList(), List.of(3));
+        rivals = List.of(heir);
+
+        assertNothingIsLostBy(heir::start);
+    }
+
     /** Leaves the forced servers cut off. */
     private void drainAndForce(List<Integer> drained, List<Integer> forced) {
-        admin("stop-balancing", Order.forGroup(null));
-        story.passMillis(3_000);
-        copies = story.cluster.servers().stream()
-                .map(server -> server.disk().copyOfFiles())
-                .toList();
-        drained.forEach(id -> admin("drain", Order.forServer(id)));
-        story.passMillis(15_000);
-
+        drain(drained);
         rivals = forced.stream().map(story.cluster::server).toList();
         List<String> hosts = rivals.stream().map(SimulatedServer::host).toList();
         Predicate<String> isOld =
@@ -92,6 +120,16 @@ class RivalOfARecalledDrainTest {
         startAndForce(rivals, List.of(3));
         mend.run();
         heal = story.cluster.network().partition(hosts::contains, host -> !hosts.contains(host));
+    }
+
+    private void drain(List<Integer> drained) {
+        admin("stop-balancing", Order.forGroup(null));
+        story.passMillis(3_000);
+        copies = story.cluster.servers().stream()
+                .map(server -> server.disk().copyOfFiles())
+                .toList();
+        drained.forEach(id -> admin("drain", Order.forServer(id)));
+        story.passMillis(15_000);
     }
 
     private void forceTheDirectory() {

@@ -55,6 +55,14 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public boolean isFollowedAmong(List<Integer> servers) {
+        return false;
+    }
+
+    @Override
+    public void defend(Position floor) {}
+
+    @Override
     public boolean isOutlived() {
         return false;
     }
