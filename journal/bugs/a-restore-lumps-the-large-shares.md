@@ -1,6 +1,6 @@
 # A restore puts all large shares into one group
 
-Reports: none. Harm: broken promise. State: fixed.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** a tester of the operator's tools.
 
@@ -18,6 +18,10 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Second fix.** Before it fills anything, the restore now plans the shares that have 1 MB and a hundredth of the backup. The largest goes first, each to the group whose fullest server then has the most room (`LargeShares`). It moves them there while they are empty, and only if that relieves the fullest server. A run that finds data in the cluster moves nothing. `CLUSTER_FULL` now comes with the advice to make room. The test is `BackupTest.aRestorePlacesTheLargestSharesByTheBytesOfEachServerEvenIfItIsInterrupted`.
 
-The tester's case now restores to 37% everywhere. This costs at most a hundred moves of empty shares. It evens out servers and not groups, so the large shares may come into few groups (four of twelve in one run), until the balancer moves them for their load. The plan is greedy, and a backup does not record the old places, so a cluster that was packed with care and nearly full may still need more memory for its restore.
+The tester's case now restores to 37% everywhere. This costs at most a hundred moves of empty shares. It evens out servers and not groups, so the large shares may come into few groups (four of twelve in one run), until the balancer moves them for their load. The plan is greedy, and a backup does not record the old places, so a cluster that was nearly full may still need more memory for its restore.
 
 **Review.** A tester restored one backup twelve times into a secured cluster of five stores with unequal heaps, all real processes. It had 19 shares, with references between them, queues, counters, odd names and a share that had been deleted and made again, and an undisturbed restore moved 14 of them. One run had no fault, and in one two restores ran at once. In the other ten the fault came when the first move was seen: a kill of the source's leader, the target's leader (also with two restores, and with its disk emptied), the directory's leader, the gateway, all servers, or two stores for 35 s; a kill of the command, and of two reruns; and a pause of the command until another run had finished, after which it was refused. Three of the server faults took reruns. Each time the servers ended equally full as without a fault, a new backup equalled the old one, and references, queues and counters read as in the old cluster. A thirteenth run, the first with two stores down, was cut off by the script's time limit after two failed tries, and was not judged. **The greedy remainder is real, and takes no careful packing.** Shares of 19, 28, 19, 28 and 19 MB, never moved, filled two stores to 46% each, and their restore into the same servers ended with `CLUSTER_FULL`, twice of twice. With other names they fitted. With more `memory`, as the message advises, a rerun finished with equal data. Only read: a run that is paused between its check and its order can still move one share of the open cluster.
+
+`LargeSharesTest.sharesThatFilledTwoStoresEvenlyAreSpreadEvenlyAgain` is expected to fail. Swaps after the greedy pass would mend that case, and only a backup that records the old places would mend all.
+
+**For users.** The backup of a nearly full cluster with a few large shares may not fit into servers of the same size, so give the new ones more `memory` if the restore says that they are full, and run it again.
