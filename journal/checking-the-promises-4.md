@@ -2,7 +2,7 @@
 
 Which of the [65 promises](../docs/promises.md) does the running system keep, before and amid the last set of fixes? [The first check](checking-the-promises.md) describes the method, and [verification](../docs/verification.md#each-of-the-65-promises) has the result for each row.
 
-Somebody who wrote none of the code checked `7777bd94`, `abe2c9b4` and `925e9f80`, the last with only four runs. Nothing later was checked.
+Somebody who wrote none of the code checked `7777bd94`, `abe2c9b4` and `925e9f80`, the last with only four runs. Another tester [repeated part of it](#again-on-later-code) on `bb56edcf`.
 Every server and client was a process of its own, on four cores of a busy machine, which were mostly saturated. Two or three recorded runs went at a time, and for a minute five. `peak`, the audits and torture ran alone. Every run is listed here.
 
 ## What was broken
@@ -80,3 +80,19 @@ Its own checks judged it. A recorded process committed over five shares beside i
 Rows 58, 63 and 65, and most of 59. Spring, Kotlin and browsers. The earlier reproductions (T, H, X and L). Five replicas, but for one run of `mixed`. Balancing by load, and rolling restarts under load.
 The known bugs of a forced directory that has lost a group, of a force from a newcomer, of relayed paths, of a gateway that is stopped on purpose, of lasting refusals, and of changed types.
 Delayed or reordered packets, real losses of power, and anything that takes over a few minutes.
+
+## Again on later code
+
+Another tester ran the same checker, unchanged, on `bb56edcf`, mostly four or five runs at a time on seven saturated cores. Nothing later was checked, and the sections above do not count these runs.
+
+These 34 runs broke no row, in about 24,000 commits. Loads had 10 to 45 s of faults.
+With seed 8801: `everything`, `mixed`, `power`, `network`, `disks`, `damage`, `clocks`, `doubts`, `names`, `shared-ids`, `backup`, `orders`, `planned`, `forced-moves`, `forced-loss`, `forced-rival`, `moved-turns`, `wakeups`, `twins`, `swapped`, `late-create`, `late-delete`, `late-move`, `late-witness`, `sole-voter`, `old-ids`, `outage-ids`, `lost-denial`, `stale-guard`, `directory-down` and `well-too-soon`. With 8802: `strangers` and `lone-leap`. With 8803: `well-too-soon` in its first form.
+So `forced-rival` and the first form of `well-too-soon`, which had broken rows, now pass, in one run each.
+
+| The other runs | Result |
+|---|---|
+| `unwitnessed` 8801, `old-voters` 1, `split-drift` 8802, `beside-a-lost-group` 8801, `second-restart` 8801 | Each broke rows as before, by its known bug. `old-voters` again had no final read |
+| `audit --seed 5111 --duration 15s --faults LOSE_MAJORITY --clients 2 --secure --storm 400`, beside the other runs | **Row 53 is still broken**: 246 writers had no commit, while 129 had two or three ([more](bugs/like-writers-count-as-slow.md)). Also three calls were refused as unavailable before any server's fault, while leaders were changing every second or two, probably for want of processors. All else that it exercised was kept |
+| The same audit, whose 400 writers had the cores to themselves | Each committed five to seven times. **No verdict** on the rest, as the tester's time limit ended it in its last phase |
+
+`peak`, torture, TypeScript and the other scenarios were not run again.

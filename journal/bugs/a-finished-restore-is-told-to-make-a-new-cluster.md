@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `DirectoryTest.aRestoreThatIsRunAgainAfterItsEndIsToldThatItHasFinished`.
+
+**Review.** A tester ran a finished restore again on a real server, at once and after further commits and a restart. Both runs failed with the new words, and backups from before and after the second had the same contents. Another backup of the same data got the old refusal. No answer was really lost.

@@ -13,3 +13,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Cost.** Of two open connections with the same tags, the gauges now show the later one.
 
 **Test.** `HawserMetricsTest.theGaugesGoOverToTheNextConnectionWithTheSameTags`.
+
+**Review.** A tester connected three times with the same tags to a real server, with a Prometheus registry alone and inside a composite one, with and without common tags. The gauges of the state showed the last connection, and those of a connection with other tags stayed. The gauge of the age was only read. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `anAsynchronousCallFailsWithTheVeryThingThatItsBodyThrew`, in `HawserMetricsTest` and `HawserTracingTest`.
+
+**Review.** A tester ran a program against a real server with metrics, tracing, both and neither. `transactAsync` and `runAsync` failed with the very thing that was thrown, also an `Error`, a `CompletionException` or a `CancellationException`. Fifty cancelled calls all committed, were timed and ended their spans, and no future was left pending by a close. Nothing was found.
