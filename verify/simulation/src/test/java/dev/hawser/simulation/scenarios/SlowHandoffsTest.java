@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One round of the queue for an object takes several deadlines, so most calls run out of time. Their processes try again. */
 class SlowHandoffsTest {
@@ -58,6 +59,21 @@ class SlowHandoffsTest {
         awaitRounds(ROUNDS);
 
         assertEvenlyServed();
+    }
+
+    /** A writer's first request goes by its main session, and its next by a shortcut, to which it is as new as a script. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/served-writers-pass-those-who-wait.md", withExceptions = AssertionError.class)
+    void writersWhoHaveBeenServedDoNotPassThoseWhoStillWait() {
+        options = HASTY.withDeadline(Duration.ofMillis(1_200));
+        startTryingAtOnce(0);
+
+        awaitRounds(1);
+
+        // The first one or two commit without having queued, so their next calls are as old as anybody's.
+        assertThat(crowd.all.stream().filter(writer -> writer.commits == 0).count())
+                .as("writers without a commit after one round")
+                .isLessThanOrEqualTo(2);
     }
 
     /** Each waits for its processor, now long and now hardly at all. So some ask for short leases, and are no quicker than the rest. */
@@ -147,10 +163,14 @@ class SlowHandoffsTest {
         return false;
     }
 
-    private void startTrying(int pauseMillis) {
+    private void startTryingAtOnce(int pauseMillis) {
         crowd.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(40)));
         story.passMillis(1_000);
         crowd.all.forEach(writer -> keepTrying(writer.client, Micros.ofMillis(pauseMillis), () -> writer.commits++));
+    }
+
+    private void startTrying(int pauseMillis) {
+        startTryingAtOnce(pauseMillis);
         // At first all run out of time at one moment, and the few who have been served have the queue to themselves.
         awaitRounds(1);
         crowd.resetScore();

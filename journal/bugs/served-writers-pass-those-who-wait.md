@@ -1,0 +1,18 @@
+# Writers who have been served pass those who still wait
+
+Reports: none. Harm: broken promise. State: open.
+
+**Found by** a tester of the core, in an audit on starved cores.
+
+**How it showed.** 400 like writers of one object made 331 commits, and a round outlasted the deadline. 129 of them had two or three commits, while 246 had none, though they had waited longer.
+
+**Cause.** A session's first request for a key draws a [lot](new-connection-starves.md), which makes it older by at least one whole wait. But a shortcut is a session of its own. So a writer that was served through its main session draws again when it next asks, by its shortcut, and passes all who have kept their places. Every shortcut that is dialled anew brings another lot.
+In the audit's record, most second commits came 7 to 8 s after their calls began, which is when lots are drawn. The other stories of `SlowHandoffsTest` missed it, since they do not count the first round.
+
+That is not the only cause. The tester also saw such uneven service with 400 writers and a single server, to which there is no shortcut. That case has not been traced, and no test shows it.
+
+**Fix.** None yet. One to try: a shortcut draws no lots, since a process has one only because it has queued before. In a trial, all 30 writers of the story below were then served in the first round.
+
+**Test.** `SlowHandoffsTest.writersWhoHaveBeenServedDoNotPassThoseWhoStillWait` is expected to fail: after 30 commits, 8 of 30 writers have had none.
+
+**For users.** When a round of a hot object's queue outlasts the deadline, some writers may be served two or three times while others, who have waited longer, keep running out of time.
