@@ -19,10 +19,11 @@ A forced leader that owes its majority to a server that has left stops. So does 
 Meanwhile the true replicas hold out (`Defence`). One that holds the floor of a group that has moved ignores a forced candidate, and a forced leader that contradicts it, for 20 election timeouts in each term. An order to force it that knew of the floor ends that, and so does a floor that it lacks.
 The first form held out for ever. A rightful leader that needed that very replica as a voter then never raised the floor, and `status` named no problem.
 
-**What is left** (by reading). The forced replicas learn what they are from the directory. If they reach the true ones but no directory for longer than those hold out, a true replica stops as before, and keeps its files. The same goes for forced replicas that restart and elect nobody, or whose leader fails just then: they do not stop until a true leader reaches them. If the true replicas need a force before that, it can go on from the forced log. The directory's own group has none of these rules.
+**What is left.** The forced replicas learn what they are from the directory. If they reach the true ones but no directory for longer than those hold out, a true replica stops as before, and keeps its files. The same goes for forced replicas that restart and elect nobody, or whose leader fails just then: they do not stop until a true leader reaches them. If the true replicas need a force before that, it can go on from the forced log. The directory's own group has none of these rules.
 
 **Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out. In a group that has ever moved, a replica that a rightful force has left out may stop, or vote, some nine seconds later than it did.
 
 **Test.** `RivalOfARecalledDrainTest`, whose first four stories lost a commit before the first fix. The tester's two stories on real servers, run once each, then kept the count at 302. Of the second way, `soItDoesIfOnlyOneOfThreeReplicasHasMoved` lost a commit or the leader before its fix, and `aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies` failed on the first form of that. The tester's story on real servers, run once with each of the two as the forced leader, now keeps the count at 301.
+Two stories show what is left, and are expected to fail. In `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` a true replica stops, and the group has no majority. In `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` a confirmed commit is lost, though a server that has it is up during the second force.
 
 **For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, and the directory is down or servers fail when the two sides meet, a further force can go on without what the others confirmed, so make sure that the missing servers are off before you force.

@@ -15,10 +15,12 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
     private static final String SHARE = "share2";
+    private static final String BUG = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md";
 
     private Scenario story = new Scenario(1, 4, 5);
     private List<SimulatedServer> rivals = List.of();
@@ -91,6 +93,46 @@ class RivalOfARecalledDrainTest {
     }
 
     @Test
+    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+    void noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet() {
+        List<Integer> old = forceAnOldPair();
+        addOne();
+        List<SimulatedServer> directory = status().groups().get(0).wanted().stream()
+                .map(story.cluster::server)
+                .toList();
+
+        directory.forEach(SimulatedServer::cutPower);
+        heal.run();
+        story.passMillis(30_000);
+        directory.forEach(SimulatedServer::start);
+        story.passMillis(15_000);
+
+        assertThat(status().problems())
+                .noneMatch(problem -> problem.startsWith("server %d has stopped".formatted(old.get(2))));
+    }
+
+    /** The server that the replica moved to stays up and has every commit, but the forced log passes for the best. */
+    @Test
+    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+    void aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet() {
+        List<Integer> old = forceAnOldPair();
+        long before = addOne();
+        SimulatedServer third = story.cluster.server(old.get(2));
+
+        third.cutPower();
+        third.swapDisk(copies.get(third.id() - 1));
+        rivals.forEach(SimulatedServer::cutPower);
+        heal.run();
+        third.start();
+        story.cluster.server(old.get(1)).start();
+        story.passMillis(10_000);
+        admin("force-rejoin", Order.forGroup(3));
+        story.passMillis(15_000);
+
+        assertThat(addOne()).isEqualTo(before + 1);
+    }
+
+    @Test
     void aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies() {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
@@ -106,6 +148,15 @@ class RivalOfARecalledDrainTest {
         rivals = List.of(heir);
 
         assertNothingIsLostBy(heir::start);
+    }
+
+    /** Returns the three old voters. The first has been drained, and is forced with the second. */
+    private List<Integer> forceAnOldPair() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(old.subList(0, 1), old.subList(0, 2));
+        story.passMillis(10_000);
+        return old;
     }
 
     /** Leaves the forced servers cut off. */
