@@ -26,4 +26,7 @@ The first form held out for ever. A rightful leader that needed that very replic
 **Test.** `RivalOfARecalledDrainTest`, whose first four stories lost a commit before the first fix. The tester's two stories on real servers, run once each, then kept the count at 302. Of the second way, `soItDoesIfOnlyOneOfThreeReplicasHasMoved` lost a commit or the leader before its fix, and `aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies` failed on the first form of that. The tester's story on real servers, run once with each of the two as the forced leader, now keeps the count at 301.
 Two stories show what is left, and are expected to fail. In `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` a true replica stops, and the group has no majority. In `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` a confirmed commit is lost, though a server that has it is up during the second force.
 
+**Review.** A tester of the second fix read it, and ran these on real servers, once each. Two runs without a force, under load, with drains, kills, pauses and cuts, and with three replicas and one, broke no promise and stopped no replica as a rival. Eight rightful forces of a group that had moved, from old copies or empty disks, with the directory sound or forced too, each started the group, which then committed. The forced pair behind a cut left the count at 301.
+In stories only, the tester showed the two cases that are left. In one more, a second force beside a restarted replica of the forced pair elected nobody, as before this fix. But in one of two runs the true replica was still running after 75 seconds, and `status` said that the group would recover by itself. By reading, each new term starts the `Defence` again.
+
 **For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, and the directory is down or servers fail when the two sides meet, a further force can go on without what the others confirmed, so make sure that the missing servers are off before you force.
