@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One round of the queue for an object takes several deadlines, so most calls run out of time. Their processes try again. */
 class SlowHandoffsTest {
@@ -61,9 +60,8 @@ class SlowHandoffsTest {
         assertEvenlyServed();
     }
 
-    /** A writer's first request goes by its main session, and its next by a shortcut, to which it is as new as a script. */
+    /** A writer's first request goes by its main session, and its next by a shortcut, which must not take it for a newcomer. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/served-writers-pass-those-who-wait.md", withExceptions = AssertionError.class)
     void writersWhoHaveBeenServedDoNotPassThoseWhoStillWait() {
         options = HASTY.withDeadline(Duration.ofMillis(1_200));
         startTryingAtOnce(0);

@@ -91,7 +91,7 @@ final class Session implements Caller {
                 hello.resumePoints(),
                 !shortcut);
         this.committer = services.commits().newCommitter(this);
-        this.turnTaker = services.turns().newTaker(this);
+        this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);

@@ -12,13 +12,18 @@ public final class TurnTaker {
     final Budget.Account account;
     final OwedRanks ranks = new OwedRanks();
     final Lots lots = new Lots();
+
+    /** A process has a shortcut only because it has queued before. So it is no newcomer there, and draws no lot. */
+    final boolean isShortcut;
+
     boolean hasMissedOldRank;
     private boolean readerTurnTaken;
     private long restsUntilMicros = Long.MIN_VALUE;
 
-    TurnTaker(Caller caller, Budget.Account account) {
+    TurnTaker(Caller caller, Budget.Account account, boolean isShortcut) {
         this.caller = caller;
         this.account = account;
+        this.isShortcut = isShortcut;
     }
 
     /**

@@ -64,8 +64,8 @@ public final class Turns {
         this.counts = counts;
     }
 
-    public TurnTaker newTaker(Caller caller) {
-        return new TurnTaker(caller, budget.newAccount(caller.identity()));
+    public TurnTaker newTaker(Caller caller, boolean isShortcut) {
+        return new TurnTaker(caller, budget.newAccount(caller.identity()), isShortcut);
     }
 
     public int count() {
@@ -132,7 +132,7 @@ public final class Turns {
             mayDraw = () -> pass.tryTakeLate(routes.loop().nowMicros());
             firstRank = rank < juniorRank && pass.tryTake(routes.loop().nowMicros()) ? rank : juniorRank;
         } else {
-            boolean isFirst = taker.lots.isFirst(ask.claims());
+            boolean isFirst = !taker.isShortcut && taker.lots.isFirst(ask.claims());
             mayDraw = () -> isFirst;
             firstRank = taker.ranks.admit(ask.rank(), routes.clock().now());
         }
