@@ -237,7 +237,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
 | [Repeats swamp a narrow path that goes through a third server](repeats-swamp-a-relayed-path.md) | none | broken promise | fixed |
 | [`resolve` says unknown while the directory is down](resolve-needs-the-directory.md) | none | broken promise | partly fixed |
-| [Writers who have been served pass those who still wait](served-writers-pass-those-who-wait.md) | none | broken promise | open |
+| [Writers who have been served pass those who still wait](served-writers-pass-those-who-wait.md) | none | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |

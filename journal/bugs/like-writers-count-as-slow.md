@@ -18,3 +18,4 @@ The simulation shows this with 30 writers whose bodies wait up to 60 ms for a th
 **Review.** A tester found that **the unevenness remains on real processes**, and did not find its cause. In a shorter audit with TLS on starved cores, 331 commits went to 154 of the 400 writers, and 129 of those had two or three. One writer timed out twice, from 0.4 s to 20.3 s, while another committed at 4.3 s and again at 14.1 s.
 It also shows with one server, no TLS and no fault, on busy cores: of 400 connections in one process with bodies of 70 ms, 272 had no commit while 63 had two or three, and in a second run 238 and 75.
 Writers were served evenly when the audit had the cores to itself (five to seven commits each), and when there were 100, with bodies of 40 ms or of 250 ms, though in the last case a round outlasts the deadline. Three quick writers kept their share beside three of 50 or 200 ms, and beside the latter also through pauses of the server. Every sum was right.
+That unevenness had [another cause](served-writers-pass-those-who-wait.md).

@@ -1,6 +1,6 @@
 # Writers who have been served pass those who still wait
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** a tester of the core, in an audit on starved cores.
 
@@ -12,8 +12,8 @@ In the audit's record, about 65 second commits came while all were still trying,
 The tester also saw uneven counts with 400 writers and a single server, to which there is no shortcut. Most of that came from how they were counted: the writers began no call after 20 s, so those who had waited longest dropped out, and the others were served again as the queue emptied. Counting only the first 20 s, one or two of 400 had a second commit.
 Where all 400 shared seven threads, [rests](like-writers-count-as-slow.md) also let 5 to 7% of the turns pass older ones. No test shows that.
 
-**Fix.** None yet. One to try: a shortcut draws no lots, since a process has one only because it has queued before. In a trial, all 30 writers of the story below were then served in the first round.
+**Fix.** A shortcut draws no lots, since a process has one only because it has queued before.
 
-**Test.** `SlowHandoffsTest.writersWhoHaveBeenServedDoNotPassThoseWhoStillWait` is expected to fail: after 30 commits, 8 of 30 writers have had none.
+**Cost.** None was measured.
 
-**For users.** When a round of a hot object's queue outlasts the deadline, some writers may be served two or three times while others, who have waited longer, keep running out of time.
+**Test.** `SlowHandoffsTest.writersWhoHaveBeenServedDoNotPassThoseWhoStillWait` failed before the fix: after 30 commits, 8 of 30 writers had had none.
