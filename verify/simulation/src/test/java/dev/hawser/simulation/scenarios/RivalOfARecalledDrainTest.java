@@ -35,6 +35,40 @@ class RivalOfARecalledDrainTest {
         assertNothingIsLostBy(heal);
     }
 
+    /** Here every server is off while the drained one is forced. */
+    @Test
+    void soItDoesAfterAPowerCutOfAllServers() {
+        admin("stop-balancing", Order.forGroup(null));
+        story.passMillis(3_000);
+        SimulatedServer keeper = story.cluster.server(1);
+        SimulatedServer drained = story.cluster.server(3);
+        SimulatedDisk keepersOld = keeper.disk().copyOfFiles();
+        SimulatedDisk drainedsOld = drained.disk().copyOfFiles();
+        SimulatedDisk gatewaysOld = story.gateway().disk().copy();
+        admin("drain", Order.forServer(3));
+        story.passMillis(15_000);
+        SimulatedServer heir = story.leaderOf(SHARE);
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+
+        story.gateway().swapDisk(gatewaysOld);
+        startAndForce(drained, drainedsOld, List.of(3));
+        heal = story.cluster.network().partition(drained.host()::equals, host -> true);
+        startAndForce(keeper, keepersOld, List.of(0, 1, 5));
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+        heir.cutPower();
+        heir.start();
+        story.passMillis(10_000);
+        Outcome<Long> before = tryToAddOne();
+        heal.run();
+        story.passMillis(15_000);
+        Outcome<Long> after = tryToAddOne();
+
+        if (before instanceof Outcome.Committed<Long> first && after instanceof Outcome.Committed<Long> second) {
+            assertThat(second.value()).isGreaterThan(first.value());
+        }
+    }
+
     @Test
     void soItDoesIfThatServerWasOff() {
         drainAndForce(List.of(3), List.of(3));
@@ -218,6 +252,16 @@ class RivalOfARecalledDrainTest {
             server.swapDisk(copies.get(server.id() - 1));
             server.start();
         }
+        force(groups);
+    }
+
+    private void startAndForce(SimulatedServer server, SimulatedDisk disk, List<Integer> groups) {
+        server.swapDisk(disk);
+        server.start();
+        force(groups);
+    }
+
+    private void force(List<Integer> groups) {
         story.gateway().start();
         story.passMillis(3_000);
         groups.forEach(group -> admin("force-rejoin", Order.forGroup(group)));
@@ -229,6 +273,12 @@ class RivalOfARecalledDrainTest {
     }
 
     private long addOne() {
+        Outcome<Long> outcome = tryToAddOne();
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        return ((Outcome.Committed<Long>) outcome).value();
+    }
+
+    private Outcome<Long> tryToAddOne() {
         SimulatedClient client = story.connect(SHARE);
         var count = client.share(SHARE).counter("count");
         Outcome<Long> outcome = story.await(client.hawser().transactAsync(tx -> {
@@ -236,8 +286,7 @@ class RivalOfARecalledDrainTest {
             return count.get(tx);
         }));
         client.process().kill();
-        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-        return ((Outcome.Committed<Long>) outcome).value();
+        return outcome;
     }
 
     private String admin(String command, Order order) {
