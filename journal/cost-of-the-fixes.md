@@ -19,7 +19,7 @@ We ran 022522e1 and 7918b420 in turn, three times each, on one machine with 32 c
 In the first three rows the new median lies within the old range, although `moves` was 1 to 3% lower in each pair. No run that ended had a violation or an unfinished call.
 
 **`peak` is not settled.** The first run of the old code was still auditing when our limit of 100 s ended it. In that run, and in the two slow ones of the new code, the machine's cores waited 79 to 98 s in all for their host, against 14 to 20 s in the other three.
-So the host may explain those tails, but one quiet run of the new code does not show it. The time to recover from `restart-all` has not been measured.
+So the host may explain those tails, but one quiet run of the new code does not show it.
 
 ## With time rounds
 
@@ -49,3 +49,19 @@ The first three commands were run for 43447601 and 4920f4f9, in turn, three time
 | `storm` | 654; 678; 641 | 661; 680; 610 |
 
 Each new median lies within the old range, or just above it. That of the lone writer is 9% lower. `peak` was not run.
+
+## Recovery after all stores restart
+
+This was run for 022522e1 and 6cd798f6, in turn, three times each. No run had a violation.
+
+    ./hawser bench peak --scale 0.25 --warmup 20s --duration 50s --fault restart-all
+
+| | 022522e1 | 6cd798f6 |
+|---|---|---|
+| Seconds from the kill until all groups have leaders | 7.4; 7.4; 7.7 | 8.0; 8.2; 8.6 |
+| Seconds from then until service is normal | 5.6; 5.6; 5.3 | 7.0; 7.8; 8.4 |
+| The same for the hot header | 5.6; 5.6; 9.3 | 10.0; 10.8; 10.4 |
+| Calls that did not commit, in thousands | 130; 131; 133 | 147; 153; 166 |
+| Seconds for which the cores waited for their host | 12; 18; 15 | 8; 21; 33 |
+
+Every run of the new code was slower than every run of the old.

@@ -198,6 +198,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
+| [While one group is down, outcomes fill the heaps and the healthy groups refuse writes](a-long-outage-fills-the-heaps.md) | none | broken promise | open |
 | [A long transaction on an unavailable share gives a false reason](a-long-transaction-on-a-lost-share.md) | T15 | broken promise | fixed |
 | [A move fails the writers of a busy share](a-move-fails-the-writers-of-a-busy-share.md) | K15 | broken promise | fixed |
 | [A move to another gateway threw away an answer that was on its way](a-move-throws-an-answer-away.md) | none | broken promise | partly fixed |

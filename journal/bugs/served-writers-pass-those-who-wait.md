@@ -17,3 +17,9 @@ Where all 400 shared seven threads, [rests](like-writers-count-as-slow.md) also 
 **Cost.** None was measured.
 
 **Test.** `SlowHandoffsTest.writersWhoHaveBeenServedDoNotPassThoseWhoStillWait` failed before the fix: after 30 commits, 8 of 30 writers had had none.
+
+**Review.** A tester ran 400 like writers against three real servers for 24 s, with bodies of 45 ms and the default deadline, twice with the fix and twice without. Without it, 49 and 56 writers had no commit, while 98 and 80 had two. With it all were served, and one commit in each run was a second that came before somebody's first. Throughput was the same.
+The audit was repeated three times on few cores. With 743 commits all 400 were served, and one second commit passed those who waited, where 64 had in the audit that showed the bug. With 87 commits nobody had two, but 313 had none, so its row still fails where not all can be served in its time.
+With 91 commits, beside other clusters and with many calls refused for a stale view, five writers had two or three while 316 had none. The cause of that was not found.
+Scripts that connect anew, writers that keep replacing their shortcuts, and TypeScript writers with shortcuts were all served, the scripts and the TypeScript writers also while two servers were killed in turn. No count was wrong.
+A script's second call on a key can no longer get a lot by a shortcut, which is as the known limits say. Such calls were seldom served either way: 2 of 18 without the fix, and 2 of 24 with it. Lots of readers, and ranks older than five minutes, were only read.

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
@@ -295,6 +296,44 @@ class BoundedMemoryTest {
 
         story.passMillis(25_000);
         assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aLoadWhoseOutcomesFitForTheirRetentionIsNeverRefused() {
+        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ false)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-long-outage-fills-the-heaps.md", withExceptions = AssertionError.class)
+    void norIsItWhileAnotherGroupIsDown() {
+        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ true)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static Outcome<?> lastOfASteadyLoad(boolean besideALostGroup) {
+        StoreSettings usual = StoreSettings.DEFAULT;
+        var story = new Scenario(Shapes.of(
+                Shape.plain(3, 3, 2),
+                1,
+                500,
+                Shapes.store(Micros.ofSeconds(10), usual.deleteRetentionMicros(), usual.chunkBytes())));
+        story.cluster.stores().forEach(store -> shrinkHeap(story, store, 512 << 10));
+        SimulatedClient office = story.connect("share0");
+        SharedCounter counter = office.share("share0").counter("n");
+        int other = story.stage.groupOf("share1");
+        if (besideALostGroup) {
+            story.cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT || to.number() != other);
+        }
+
+        Outcome<?> last = run(story, office, tx -> counter.add(tx, 1));
+        for (int bursts = 0; bursts < 400 && last instanceof Outcome.Committed<?>; bursts++) {
+            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+            last = run(story, office, tx -> counter.add(tx, 1));
+            story.passMillis(250);
+        }
+        String outcome = last.toString();
+        Violation.require(
+                last instanceof Outcome.Committed<?> || outcome.contains("full of recent outcomes"), () -> outcome);
+        return last;
     }
 
     @Test
