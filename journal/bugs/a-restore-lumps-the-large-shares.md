@@ -22,6 +22,12 @@ The tester's case now restores to 37% everywhere. This costs at most a hundred m
 
 **Review.** A tester restored one backup twelve times into a secured cluster of five stores with unequal heaps, all real processes. It had 19 shares, with references between them, queues, counters, odd names and a share that had been deleted and made again, and an undisturbed restore moved 14 of them. One run had no fault, and in one two restores ran at once. In the other ten the fault came when the first move was seen: a kill of the source's leader, the target's leader (also with two restores, and with its disk emptied), the directory's leader, the gateway, all servers, or two stores for 35 s; a kill of the command, and of two reruns; and a pause of the command until another run had finished, after which it was refused. Three of the server faults took reruns. Each time the servers ended equally full as without a fault, a new backup equalled the old one, and references, queues and counters read as in the old cluster. A thirteenth run, the first with two stores down, was cut off by the script's time limit after two failed tries, and was not judged. **The greedy remainder is real, and takes no careful packing.** Shares of 19, 28, 19, 28 and 19 MB, never moved, filled two stores to 46% each, and their restore into the same servers ended with `CLUSTER_FULL`, twice of twice. With other names they fitted. With more `memory`, as the message advises, a rerun finished with equal data. Only read: a run that is paused between its check and its order can still move one share of the open cluster.
 
-`LargeSharesTest.sharesThatFilledTwoStoresEvenlyAreSpreadEvenlyAgain` is expected to fail. Swaps after the greedy pass would mend that case, and only a backup that records the old places would mend all.
+**Third fix.** After the greedy pass, a million steps of simulated annealing try moves and swaps (`Packing`). The plan no longer depends on where the large shares are, so two runs work towards the same places. The tester's case now restores to 46% on both stores.
 
-**For users.** The backup of a nearly full cluster with a few large shares may not fit into servers of the same size, so give the new ones more `memory` if the restore says that they are full, and run it again.
+In 1,000 random cases of up to nine shares and six stores, with shared servers and unequal heaps, the fullest server was never more than 0.2% fuller than by brute force. In 100 cases of up to 90 shares and 30 stores that were built to fit exactly, it was at most 1.1% fuller. That is measured and not proven. The search takes about 0.1 s with six stores, and a share may now be moved where it would have done as well to stay.
+
+The tests are in `LargeSharesTest`, of which three fail without the search, and `BackupTest.aRestoreThatDoesNotFitSaysWhatToDoAndCanBeRunAgain`, whose refusal is a stand-in.
+
+**What remains.** Shares below 1 MB or a hundredth of the backup are spread by their number, whatever the heaps are. If the old cluster fitted only because such shares had been moved off its smaller servers, its backup does not fit. `LargeSharesTest.manySmallSharesAreSpreadByTheHeapsOfUnequalStores` shows that, and is expected to fail. And a cluster within a few hundredths of its limit may not fit, as the search is not exact and nothing is moved for a gain of under 2%. To mend both, a backup would have to record the old places, and shares be created there.
+
+**For users.** A backup may not fit into servers of the same size if the old ones were almost full, or had many small shares moved to suit unequal heaps, so give the new ones more `memory` if the restore says that they are full, and run it again.

@@ -12,6 +12,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
+import dev.hawser.RefusalReason;
 import dev.hawser.RefusedException;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -512,6 +513,30 @@ class BackupTest {
                         status.groups().get(hawser.locate(name).group()).wanted(), plans, Integer::sum);
             }
             assertThat(plansOfServer.values()).containsExactly(22, 22);
+        }
+    }
+
+    @Test
+    void aRestoreThatDoesNotFitSaysWhatToDoAndCanBeRunAgain() throws IOException, OutcomeUnknownException {
+        Files.write(file, Base64.getDecoder().decode(BACKUP_OF_0_2_0));
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            Hawser client = restored.connect();
+            InvocationHandler noRoom =
+                    (proxy, method, arguments) -> method.getName().equals("transactAsync")
+                            ? CompletableFuture.completedFuture(new Outcome.Refused<>(
+                                    client.newTransactionId(), RefusalReason.CLUSTER_FULL, "No room."))
+                            : method.invoke(client, arguments);
+            var full = (Hawser)
+                    Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, noRoom);
+
+            assertThatThrownBy(() -> Restorer.restore(file, () -> full))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContainingAll("does not fit (CLUSTER_FULL)", "Raise their 'memory'", "more stores");
+
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+            Hawser hawser = restored.connect();
+            Map<String, String> boxes = hawser.transact(hawser.open("call").map("boxes", String.class)::entries);
+            assertThat(boxes).containsExactly(Map.entry("b1", "loaded"));
         }
     }
 

@@ -4,13 +4,11 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Plans where the few really large shares of a backup go, by the bytes that each server will then hold. */
 final class LargeShares {
@@ -30,87 +28,87 @@ final class LargeShares {
     /** A share of the backup, and the group that has it or is to have it. */
     record Placed(String name, long bytes, int group) {}
 
-    private final Map<Integer, List<Integer>> serversOfGroup = new TreeMap<>();
-    private final Map<Integer, Double> fullnessPerByte = new HashMap<>();
-    private final Map<Integer, Double> fullness = new HashMap<>();
-    private final Map<Integer, Long> bytesOfGroup = new HashMap<>();
+    private final List<Integer> groups;
+    private final int serverCount;
+
+    /** For each of the groups, how much fuller one of its bytes makes each server. */
+    private final double[][] fullnessPerByte;
 
     private LargeShares(ClusterStatus cluster) {
-        for (GroupStatus group : cluster.groups()) {
-            if (group.group() > 0) {
-                serversOfGroup.put(group.group(), group.wanted());
-            }
-        }
         // A server that is down has not said what heap it has.
         long leastHeap = cluster.servers().stream()
                 .filter(server -> server.up() && server.roles().contains("store"))
                 .mapToLong(ServerStatus::heapBytes)
                 .min()
                 .orElse(1);
-        for (ServerStatus server : cluster.servers()) {
-            double copies = server.roles().contains("gateway") ? COPIES_WITH_GATEWAY : COPIES;
-            fullnessPerByte.put(server.id(), copies / (server.up() ? server.heapBytes() : leastHeap));
-        }
+        List<GroupStatus> ofShares =
+                cluster.groups().stream().filter(group -> group.group() > 0).toList();
+        groups = ofShares.stream().map(GroupStatus::group).toList();
+        serverCount = cluster.servers().size();
+        fullnessPerByte = ofShares.stream()
+                .map(group -> cluster.servers().stream()
+                        .mapToDouble(server -> group.wanted().contains(server.id()) ? weightOn(server, leastHeap) : 0)
+                        .toArray())
+                .toArray(double[][]::new);
+    }
+
+    private static double weightOn(ServerStatus server, long leastHeap) {
+        double copies = server.roles().contains("gateway") ? COPIES_WITH_GATEWAY : COPIES;
+        return copies / (server.up() ? server.heapBytes() : leastHeap);
     }
 
     static boolean isLarge(long bytes, long bytesOfAll) {
         return bytes >= Math.max(LEAST_BYTES, bytesOfAll / MOST_SHARES);
     }
 
-    /** Returns the shares that should be moved, each with its new group. */
+    /**
+     * Returns the shares that should be moved, each with its new group. The plan does not depend on where the large shares are now, so a second
+     * run of the restore works towards the same places as the first.
+     */
     static List<Placed> moves(ClusterStatus cluster, List<Placed> shares) {
-        long bytesOfAll = shares.stream().mapToLong(Placed::bytes).sum();
-        var present = new LargeShares(cluster);
-        shares.forEach(present::add);
+        return new LargeShares(cluster).movesOf(shares);
+    }
 
-        var planned = new LargeShares(cluster);
-        shares.stream().filter(share -> !isLarge(share.bytes, bytesOfAll)).forEach(planned::add);
+    private List<Placed> movesOf(List<Placed> shares) {
+        long bytesOfAll = shares.stream().mapToLong(Placed::bytes).sum();
         List<Placed> large = shares.stream()
                 .filter(share -> isLarge(share.bytes, bytesOfAll))
                 .sorted(Comparator.comparingLong(Placed::bytes).reversed())
                 .toList();
+        if (large.isEmpty() || groups.isEmpty()) {
+            return List.of();
+        }
+        List<Placed> planned = new ArrayList<>(shares);
+        planned.removeIf(share -> isLarge(share.bytes, bytesOfAll));
+        int[] plan =
+                Packing.plan(large.stream().mapToLong(Placed::bytes).toArray(), fullnessPerByte, fullness(planned));
+
         List<Placed> moves = new ArrayList<>();
-        for (Placed share : large) {
-            var placed = new Placed(share.name, share.bytes, planned.bestGroupFor(share));
+        for (int i = 0; i < plan.length; i++) {
+            Placed share = large.get(i);
+            var placed = new Placed(share.name, share.bytes, groups.get(plan[i]));
             planned.add(placed);
             if (placed.group != share.group) {
                 moves.add(placed);
             }
         }
-        return planned.fullest() < WORTHWHILE * present.fullest() ? moves : List.of();
+        return fullest(planned) < WORTHWHILE * fullest(shares) ? moves : List.of();
     }
 
-    private int bestGroupFor(Placed share) {
-        return Collections.min(
-                serversOfGroup.keySet(),
-                Comparator.<Integer>comparingDouble(
-                                group -> fullnessWith(share, group).getMax())
-                        .thenComparingDouble(group -> fullnessWith(share, group).getSum())
-                        .thenComparingLong(group -> bytesOfGroup.getOrDefault(group, 0L))
-                        .thenComparing(group -> group != share.group));
+    private double[] fullness(List<Placed> shares) {
+        Map<Integer, Long> bytesOfGroup =
+                shares.stream().collect(Collectors.groupingBy(Placed::group, Collectors.summingLong(Placed::bytes)));
+        double[] fullness = new double[serverCount];
+        for (int group = 0; group < groups.size(); group++) {
+            long bytes = bytesOfGroup.getOrDefault(groups.get(group), 0L);
+            for (int server = 0; server < serverCount; server++) {
+                fullness[server] += bytes * fullnessPerByte[group][server];
+            }
+        }
+        return fullness;
     }
 
-    /** Returns how full the group's servers would be with the share. */
-    private DoubleSummaryStatistics fullnessWith(Placed share, int group) {
-        return serversOf(group).stream()
-                .mapToDouble(server -> fullness.getOrDefault(server, 0.0) + weightOn(server, share))
-                .summaryStatistics();
-    }
-
-    private void add(Placed share) {
-        bytesOfGroup.merge(share.group, share.bytes, Long::sum);
-        serversOf(share.group).forEach(server -> fullness.merge(server, weightOn(server, share), Double::sum));
-    }
-
-    private List<Integer> serversOf(int group) {
-        return serversOfGroup.getOrDefault(group, List.of());
-    }
-
-    private double weightOn(int server, Placed share) {
-        return share.bytes * fullnessPerByte.getOrDefault(server, 0.0);
-    }
-
-    private double fullest() {
-        return fullness.values().stream().max(Double::compare).orElse(0.0);
+    private double fullest(List<Placed> shares) {
+        return Arrays.stream(fullness(shares)).max().orElse(0);
     }
 }
