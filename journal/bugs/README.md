@@ -138,6 +138,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
 | [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
 | [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |
+| [Resolving a forged id can move cluster time forward](a-resolve-fences-a-birth-in-the-future.md) | none | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |

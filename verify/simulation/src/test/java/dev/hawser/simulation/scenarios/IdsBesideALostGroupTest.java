@@ -12,6 +12,7 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
@@ -123,6 +124,25 @@ class IdsBesideALostGroupTest {
         lose(3);
 
         assertThat(run(other)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void resolvingACommitWhoseIdClaimsALaterBirthMovesNoClock() {
+        var forged = new TransactionId(id.owner(), id.origin() + 1, id.birth() + Micros.ofSeconds(50));
+        story.await(story.await(minter.prepareForgery(List.of(HEALTHY))).submit(forged, "n"));
+        // A new lane must tell the commit's time before it answers, and that round is slow.
+        story.gateway().kill();
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.TimeKept);
+        story.gateway().start();
+        CompletableFuture<Resolution> resolved = other.hawser().resolveAsync(forged);
+        story.passMillis(3_000);
+        mend.run();
+        assertThat(awaitEnd(resolved)).isInstanceOf(Resolution.Committed.class);
+
+        awaitEnd(grow());
+        story.passMillis(3_000);
+
+        assertThat(other.hawser().snapshot().time()).isLessThan(story.cluster.highestClockMicros());
     }
 
     private Runnable lose(int group) {

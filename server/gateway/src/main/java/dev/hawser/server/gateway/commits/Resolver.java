@@ -246,8 +246,9 @@ public final class Resolver {
             awaited().forEach(this::ask);
         }
 
+        /** A commit may have been found without any check of its id's birth, and a fence in the future would move the clocks. */
         void ask(int group) {
-            if (adopter == 0 || group == ARBITER || !awaited().contains(ARBITER)) {
+            if (!concluded && (adopter == 0 || group == ARBITER || !awaited().contains(ARBITER))) {
                 routes.send(group, new ToGroup.Fence(routes.lane(), question, isWide));
             }
         }
