@@ -165,6 +165,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A learner that is added again in the same term never catches up](a-learner-that-is-added-again-never-catches-up.md) | R12 | hang | fixed |
 | [One cut and one crash during a move stop a group for ever](a-learner-with-the-best-log-stops-elections.md) | R6 | hang | fixed |
 | [A loop of transactions hangs its process once a share is set aside](a-loop-of-refusals-hangs-node.md) | T6 | hang | fixed |
+| [A store that has caught up is blamed again for the disk that it lost](a-lost-disk-is-counted-twice.md) | none | hang | fixed |
 | [A share's move fills the heaps, and waits for ever](a-move-fills-the-heap.md) | K7 S4 | hang | fixed |
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |

@@ -2,7 +2,7 @@
 
 Reports: none. Harm: security. State: fixed.
 
-**Found by** the simulation, in seeds 6500640 and 1100000879.
+**Found by** the simulation, in seeds 6500640, 1100000879, 1100003084 and 1100003958.
 
 **How it showed.** Cluster time leapt by 2 s and by 23 s when groups were added. No client may move a clock. No data was wrong.
 
@@ -13,4 +13,4 @@ Once that was found, the answer waited for a time round, and the inquiry went on
 
 **Cost.** None.
 
-**Test.** `IdsBesideALostGroupTest.resolvingACommitWhoseIdClaimsALaterBirthMovesNoClock` failed before the fix, with a leap of 46 s. Both seeds pass.
+**Test.** `IdsBesideALostGroupTest.resolvingACommitWhoseIdClaimsALaterBirthMovesNoClock` failed before the fix, with a leap of 46 s. The seeds pass.

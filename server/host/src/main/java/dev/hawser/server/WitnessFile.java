@@ -71,10 +71,10 @@ final class WitnessFile {
         return new Memory(trustedAt, heard, seen);
     }
 
-    /** Starts saving, unless the disk is still busy with the last. */
-    void save(Memory memory) {
+    /** Starts saving, unless the disk is still busy with the last, and tells whether it did. */
+    boolean save(Memory memory) {
         if (!saving.compareAndSet(false, true)) {
-            return;
+            return false;
         }
         var out = new ByteWriter().writeVarint(memory.trustedAt());
         out.writeList(List.copyOf(memory.seenByGroup().values()), Seen::write);
@@ -91,6 +91,7 @@ final class WitnessFile {
             }
             saving.set(false);
         });
+        return true;
     }
 
     private void write(ByteBuffer bytes) throws IOException {
