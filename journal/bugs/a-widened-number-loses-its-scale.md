@@ -21,3 +21,5 @@ The fix had brought a new fault: once TypeScript had stored 12.3 in a `float` of
 The first repair let such elements be rebuilt with rounded numbers, and a tester showed that this changed a newer program's doubles. Now the new element takes the digits of the dropped one, and is refused if several dropped ones would give it different digits (`aRebuiltElementKeepsTheDigitsOfItsFloats` and `rebuiltElementsMayShareTheValueOfAFloat`, which failed before). That takes time for each pair of an added and a dropped element.
 
 **Review.** A tester ran the second repair on a real server. Five doubles kept their digits in a rebuilt element, an unknown field was still refused, and 6,000 random edits with one version of the types were right. At that commit it refused too much: two elements with different weights and the same height of 2.6 could not be rebuilt in one put. Sets with such digits were only read.
+
+**Review.** A tester ran the third repair on a real server. Two elements with the same height were rebuilt with their digits, in a list and in a set. Of 3,000 random edits by an old program with floats, 2,759 were right and the rest were refused for unknown fields. At that commit an element whose double was exactly a float, 51.5, took the 51.500001 of another that was rebuilt with it. The second repair had done so only if the element had no hidden digits at all. An edit that gave one element the height of another, and rebuilt both, was still refused.
