@@ -122,6 +122,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `RivalOfARecalledDrainTest` | The [expected failure](bugs/a-forced-old-replica-beats-a-recalled-one.md) has lost its mark, and shares its setup with three new stories. The other stores now run on behind a cut while the old replica is forced. It demands that both commits succeed, that the count rises by one, and that `status` names the stopped replica. The old form is back beside it as `soItDoesAfterAPowerCutOfAllServers`, with its faults and demands unchanged. | Checked by a tester: stricter, as the old form passed if either commit failed. The old form, without its mark, also passes on the fixed code, with both commits confirmed. |
 | `ForgottenDrainTest` | The lost group of `loseAnAddedGroup` now holds a share, and the other shares get later commits. The [former expected failure](bugs/a-forced-directory-forgets-a-drain.md) also demands that all of those are kept. | Checked by a tester: stricter, as it only adds demands. All eight old stories, without the mark, also pass on the fixed code. |
 | `VersionsTest.noneOfThemCanBeChangedOrRemoved` | A change to the value of a key that stands for several went to the first of them, which [could be the wrong one](bugs/keys-that-are-read-as-one-share-a-value.md). The test now demands a refusal. | Checked by a tester: as strict. The old demand was the bug. It still demands that the first value is shown and that a removal is refused, and the story before it demands that an edit beside the key commits. A real server gave the same refusals, and kept both entries. |
+| `VersionsTest.anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped` | The put that removes two stops now keeps the third as it was read, and does not build it. That call [could keep the wrong element](bugs/a-built-element-takes-the-fields-of-another.md), and a new test demands that it is refused. The assertions are the same. | Not checked yet. |
 
 ## Tests that were only reshaped
 

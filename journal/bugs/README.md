@@ -5,6 +5,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 
 | Bug | Reports | Harm | State |
 |---|---|---|---|
+| [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
@@ -23,9 +24,11 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
 | [A share with a long name makes its backup impossible to restore](a-long-name-spoils-the-restore.md) | none | lost data | fixed |
 | [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
+| [`hawser delete` deletes other shares if the name starts with an @](a-name-with-an-at-deletes-other-shares.md) | none | lost data | fixed |
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
 | [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
+| [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
 | [After a force, a share is deleted in the group that it has left, while the new one gives it to a creator](a-share-is-deleted-in-the-group-that-it-has-left.md) | none | lost data | fixed |
@@ -36,6 +39,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [An added group confirms commits, and then starts again from empty disks](an-added-group-starts-again-from-empty-disks.md) | none | lost data | fixed |
 | [An async body commits its first half where `Promise` has been replaced](an-async-body-commits-its-first-half.md) | T3 | lost data | fixed |
 | [An old Java program's edit drops or replaces the wrong unknown part](an-edit-loses-an-unknown-constant.md) | none | lost data | partly fixed |
+| [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | partly fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
@@ -69,6 +73,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
+| [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | partly fixed |
 | [A Java live query keeps its last result while it has none](a-java-live-query-keeps-a-stale-result.md) | none | wrong answer | fixed |
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
@@ -93,6 +98,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
+| [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
@@ -215,10 +221,12 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
+| [A TypeScript watcher hears of a closed share, just after another was deleted](a-watcher-hears-of-a-closed-share.md) | none | broken promise | fixed |
 | [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | partly fixed |
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | none | broken promise | partly fixed |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
+| [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
@@ -245,6 +253,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
+| [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |

@@ -285,7 +285,7 @@ export class Hawser {
       const earlier = beforeDeletion;
       beforeDeletion = undefined;
       if (earlier) this.#engine.viewListeners.notify();
-      tell(earlier ?? this.snapshot());
+      tell(earlier?.withoutSharesClosedBy(this.snapshot()) ?? this.snapshot());
     });
     return () => {
       this.#engine.beforeDeletion.delete(keep);

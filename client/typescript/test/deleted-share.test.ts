@@ -54,6 +54,18 @@ test('a watcher gets the last commit before the news, though both came in one pa
   expect(yard.get(hawser.snapshot(), 'a')).toBe('box');
 });
 
+test('the snapshot from before a deletion lacks a share that another watcher has just closed', async () => {
+  const { gateway, hawser, shares } = await ScriptedGateway.start();
+  const heard: string[] = [];
+  hawser.watch(() => shares[0]!.close());
+  hawser.watch((snapshot) => heard.push(...snapshot.shares));
+
+  await gateway.entry(SHIP, 150, putSlot('last', 'box'));
+  await gateway.endFrameAndDelete(200, SHIP);
+
+  expect(heard).toEqual(['ship']);
+});
+
 test('a share that is deleted while it is being asked back leaves, and its successor starts empty', async () => {
   const { gateway, hawser, shares, ship } = await ScriptedGateway.start();
   await gateway.entry(SHIP, 150, putSlot('a', 'box'));

@@ -134,6 +134,20 @@ test('nor does an element that may just have been dropped', () => {
   expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
 });
 
+test('nor does an element that was read elsewhere', () => {
+  const stored = encodeValue([explosive(light)]);
+  const another = decodeValue(encodeValue(explosive(heavy)));
+
+  expect(() => encodeOver([{ kg: 3 }, another], stored)).toThrow("'hazard'");
+});
+
+// journal/bugs/an-element-is-rebuilt-in-another-list.md
+test.fails('an element that is rebuilt in another list does not lose a field in silence', () => {
+  const stored = encodeValue({ waiting: [explosive(light)], done: [] });
+
+  expect(() => encodeOver({ waiting: [], done: [light] }, stored)).toThrow("'hazard'");
+});
+
 test('the time to check a list does not grow with the square of its length', () => {
   let looks = 0;
   const counted = (record: object) =>

@@ -208,3 +208,14 @@ test('an open that fails does not take the last shares from a process that can r
   await gateway.endFrame(400);
   expect(hawser.snapshot()).toMatchObject({ shares: ['rail'], unavailableShares: ['yard', 'ship'] });
 });
+
+test('nor does one that has brought a share, and still waits for one of those', async () => {
+  const { gateway, hawser } = await start();
+  hawser.open(['rail', 'yard']).catch(() => {});
+
+  await gateway.pulse(YARD, SHIP);
+  await gateway.opened(2, 3);
+  await gateway.endFrame(300);
+
+  expect(hawser.snapshot().shares).toEqual(['yard', 'ship']);
+});

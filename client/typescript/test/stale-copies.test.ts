@@ -58,6 +58,22 @@ describe('on a real cluster', () => {
     expect(await outcome).toMatchObject({ status: 'committed' });
   });
 
+  test('so does a guard on a nested record that was read', async () => {
+    const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
+    const boxes = (await late.create('resealed')).map<{ status: string; seal: unknown }>('boxes');
+    await late.transact((tx) => boxes.put(tx, 'a', { status: 'in', seal: { id: 'a' } }));
+    await other.open('resealed');
+    proxy.hold('toProcess');
+    const seal = { id: 'a', tags: new Opaque(Uint8Array.of(0)) };
+    await other.transact((tx) => boxes.overwrite(tx, 'a', { status: 'in', seal }));
+
+    const lift = { set: { status: 'lifted' }, onlyIf: { seal: boxes.get(late.snapshot(), 'a')!.seal } };
+    const outcome = late.tryTransact((tx) => boxes.update(tx, 'a', lift));
+    proxy.heal();
+
+    expect(await outcome).toMatchObject({ status: 'committed' });
+  });
+
   test('a second open waits for what was confirmed before it', async () => {
     const { late, proxy, slots } = await missAPut('second');
 

@@ -15,7 +15,7 @@ import {
   PLAIN_FIELD,
   withoutPlainValue,
 } from '../values/objects.js';
-import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
+import { holdsARecord, isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -115,7 +115,7 @@ export abstract class SharedCollection {
     const fields = encodePatch(onlyIf, withoutPlainValue());
     const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
     // A nested record has several stored forms, so only a copy that is current can say whether it is the expected one.
-    if (matchesOnlyAsRead(isFlat(onlyIf) ? writer.peek(key) : writer.get(key), fields)) {
+    if (matchesOnlyAsRead(Object.values(onlyIf).some(holdsARecord) ? writer.get(key) : writer.peek(key), fields)) {
       // The leader compares bytes, so the key is read in place of a guard.
       writer.get(key);
     } else if (writer.writesTo(key).length === 0) {

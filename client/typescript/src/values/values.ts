@@ -34,6 +34,8 @@ export const TYPE_FIELD = '$type';
  * missing field, so it is written back as it came. A record or collection is what a built one in its place is an edit of.
  */
 const origins = new WeakMap<object, Fields>();
+/** The encoded values that those records were read from. */
+const sources = new WeakMap<object, Uint8Array>();
 const KEPT_TAGS: readonly unknown[] = [Tag.null, Tag.record, Tag.list, Tag.set, Tag.map];
 
 /** Java can store it, and it stays for as long as a field is given the same. */
@@ -77,12 +79,14 @@ function encodeRecord(record: Record<string, unknown>, encodePart: PartEncoder):
   return writeFields(fields);
 }
 
-function decodeRecord(fields: Fields): Record<string, unknown> {
+function decodeRecord(encoded: Uint8Array): Record<string, unknown> {
+  const fields = readFields(encoded.subarray(1));
   const record = Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
   origins.set(
     record,
     new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]) || isNegativeZero(value))),
   );
+  sources.set(record, encoded);
   return record;
 }
 
@@ -101,6 +105,10 @@ function elementsOf(value: unknown): unknown[] {
 
 /** Tells whether what `encodeOver` makes of a value can depend on the stored one. */
 export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(value).some(isEdit);
+
+/** Tells whether there is a record in a value, be it built or read. */
+export const holdsARecord = (value: unknown): boolean =>
+  isRecord(value) || [...elementsOf(value), ...(value instanceof Map ? value.keys() : [])].some(holdsARecord);
 
 /**
  * Encodes a value as an edit of the stored one. A record that the application built keeps the stored fields that it does
@@ -169,8 +177,13 @@ export const isNull = (value: unknown): value is null | undefined => value === n
 function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Array[]): string | undefined {
   if (!successors.some(isEdit)) return undefined;
   const records = stored.flatMap((value) => fieldsIn(value) ?? []);
+  // One that was read elsewhere brings its own fields, and so says nothing about those of these.
+  const storedKeys = new Set(stored.map(keyOfBytes));
+  const candidates = successors
+    .filter(isRecord)
+    .filter((record) => !wasRead(record) || storedKeys.has(keyOfBytes(sources.get(record)!)));
   for (const choice of groupBy(records, (fields) => keyOfBytes(fields.get(TYPE_FIELD) ?? NO_BYTES)).values()) {
-    const heirs = successors.filter(isRecord).filter((record) => !isAnotherChoice(record, choice[0]!));
+    const heirs = candidates.filter((record) => !isAnotherChoice(record, choice[0]!));
     const lost = heirs.some(isBuilt) ? fieldWithoutHeir(heirs, choice) : undefined;
     if (lost !== undefined) return lost;
   }
@@ -237,7 +250,7 @@ export function decodeValue(bytes: Uint8Array): unknown {
     case Tag.map:
       return new Map(input.all((pair) => [readElement(pair), readElement(pair)]));
     case Tag.record:
-      return decodeRecord(readFields(input.rest()));
+      return decodeRecord(bytes);
     case Tag.uuid:
       return Uuid.fromBytes(input.raw(16));
     case Tag.instant:

@@ -57,7 +57,11 @@ export class Openings {
     private readonly requests: Requests,
     private readonly views: Views,
     private readonly beforeAsking: () => void,
-  ) {}
+  ) {
+    views.isOfUse = (shown) =>
+      [...shown].some((name) => this.#users.has(name)) ||
+      [...this.#waiting].some(({ names }) => names.every((name) => shown.has(name)));
+  }
 
   /** Whether the gateway has been asked for shares, and has not answered. */
   get isAsking(): boolean {

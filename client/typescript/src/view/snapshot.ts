@@ -74,6 +74,13 @@ export class Snapshot implements ReadContext {
     return deleted.filter((identity) => !kept.has(identity)).map(({ name }) => name);
   }
 
+  /** @internal It keeps deleted shares, whose last commits a watcher may not have had. */
+  withoutSharesClosedBy(later: Snapshot): Snapshot {
+    const kept = new Set(later.#identities());
+    const closed = this.#identities().filter((identity) => !identity.isDeleted && !kept.has(identity));
+    return closed.reduce<Snapshot>((snapshot, { name }) => snapshot.without(name), this);
+  }
+
   #identities(): ShareIdentity[] {
     return [...Array.from(this.copies.values(), ({ identity }) => identity), ...this.#unavailable];
   }

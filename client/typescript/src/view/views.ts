@@ -31,6 +31,8 @@ export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
   readonly downloads = new Downloads();
+  /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
+  isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
 
   readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
@@ -179,8 +181,9 @@ export class Views {
 
   /** The last shares are set aside only to make way for an open, which may yet fail. */
   get #wouldLoseAllShares(): boolean {
-    const isUnavailable = (share: number) => this.#unavailable.has(share);
-    return this.#unavailable.size > 0 && this.latest.copies.size > 0 && this.receivedShares.every(isUnavailable);
+    if (this.#unavailable.size === 0 || this.latest.copies.size === 0) return false;
+    const shown = [...this.#received.values()].filter(({ id }) => !this.#unavailable.has(id));
+    return !this.isOfUse(new Set(shown.map(({ name }) => name)));
   }
 
   #readEntry(share: number, input: Reader) {

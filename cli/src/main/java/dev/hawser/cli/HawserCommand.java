@@ -80,7 +80,9 @@ public final class HawserCommand {
                 .usageMessage()
                 .description("Live shared objects with optimistic, strictly serializable transactions.")
                 .footer("%nTo try it: hawser cluster up, then hawser status. Every command has --help.");
-        return root.setCaseInsensitiveEnumValuesAllowed(true)
+        // A share's name may start with an @, which would otherwise name a file of further arguments.
+        return root.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
     }

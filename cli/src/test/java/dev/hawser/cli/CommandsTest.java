@@ -90,6 +90,11 @@ class CommandsTest {
                             .err())
                     .contains("--id " + shareId);
             assertThat(hawser.list("call/")).isEmpty();
+
+            hawser.create("@call");
+            hawser.create("@@call");
+            assertThat(run("delete", "-c", addresses, "@@call").out()).isEqualTo("Deleted '@@call'.\n");
+            assertThat(hawser.list("@")).containsExactly("@call");
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");
         assertThat(fetch(files, "/metrics"))

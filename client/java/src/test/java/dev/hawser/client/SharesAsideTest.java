@@ -34,6 +34,21 @@ class SharesAsideTest extends ClientStory {
     }
 
     @Test
+    void theyAlsoStayIfThatOpenStillWaitsForOneOfThem() {
+        gateway.unavailable = List.of(YARD, BERTH);
+        loop.passMillis(2_000);
+        client.openAsync(List.of("gate", "yard"));
+        loop.passMillis(300);
+
+        gateway.send(
+                new ToProcess.Opened(
+                        gateway.takeAll(ToGateway.Open.class).get(0).request(), List.of(3)),
+                end(200));
+
+        assertThat(client.snapshot().shares()).containsExactly("yard", "berth");
+    }
+
+    @Test
     void aLostShareThatTheHelloHadNoRoomForDoesNotStopTheOthers() {
         token = "x".repeat(15_997);
         loop.passMillis(6_000);

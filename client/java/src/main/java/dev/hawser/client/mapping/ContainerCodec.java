@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,9 +25,11 @@ interface ContainerCodec extends Codec {
         return false;
     }
 
-    /** Refuses an edit that drops an element with hidden parts, and adds one that may be a changed copy of it. */
-    static void requireNoneRebuilt(
-            Codec element, List<Slice> stored, List<byte[]> written, Collection<@Nullable Object> added) {
+    /**
+     * Refuses an edit that drops an element with hidden parts, and writes one that may be a changed copy of it. Such a copy may happen to
+     * equal another stored element, as when all are renumbered.
+     */
+    static void requireNoneRebuilt(Codec element, List<Slice> stored, List<byte[]> written, Collection<?> items) {
         Map<byte[], Integer> kept = new TreeMap<>(Arrays::compareUnsigned);
         written.forEach(part -> kept.merge(part, 1, Integer::sum));
         for (Slice old : stored) {
@@ -35,11 +38,12 @@ interface ContainerCodec extends Codec {
                     && !hidesOnlyDigits(element, old)
                     && !takeOne(kept, Values.copy(old))
                     && !takeOne(kept, element.encodeOver(element.decodeNullable(old), old))
-                    && added.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
-                throw new MappingException("This edit of a nested list or set drops an element with fields that this "
-                        + "version does not know, and adds one that was built. If that is a changed copy, it would lose "
-                        + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
-                        + "thing, remove the old element in one put, and add the new one in a second.");
+                    && items.stream().anyMatch(item -> element.mayBeRebuiltFrom(item, old))) {
+                throw new MappingException(
+                        "This edit of a nested list or set drops an element with fields that this "
+                                + "version does not know, and writes one that was built. If that is a changed copy, it would lose "
+                                + "those fields: keep such elements in a Map, a SharedList or a SharedMap. If it is another "
+                                + "thing, remove the old element in a put of those that you read, and add the new one in a second.");
             }
         }
     }
@@ -57,13 +61,40 @@ interface ContainerCodec extends Codec {
                 forms.add(element.encodeOver(item, old));
             }
         }
-        return forms.stream()
-                .filter(form -> forms.stream().allMatch(other -> keepsAllOf(other, form, fresh)))
-                .findFirst()
-                .orElseThrow(
-                        () -> new MappingException("This edit of a nested list or set adds " + item + ", which may "
-                                + "be a changed copy of several elements whose numbers have more digits than a float. Declare "
-                                + "those as double, or change one element in each put."));
+        Set<byte[]> closest = forms.size() > 1 ? formsAsClosest(element, item, dropped) : Set.of();
+        Optional<byte[]> chosen = closest.isEmpty()
+                ? forms.stream()
+                        .filter(form -> forms.stream().allMatch(other -> keepsAllOf(other, form, fresh)))
+                        .findFirst()
+                : closest.stream().filter(form -> closest.size() == 1).findFirst();
+        return chosen.orElseThrow(() -> new MappingException("This edit of a nested list or set adds " + item
+                + ", which may be a changed copy of several elements whose numbers have more digits than a float. "
+                + "Declare those as double, or change one element in each put."));
+    }
+
+    /** Returns what a record becomes as an edit of the dropped ones that have all its floats, and differ from it in the fewest fields. */
+    private static Set<byte[]> formsAsClosest(Codec element, @Nullable Object item, List<Slice> dropped) {
+        TreeMap<Integer, Set<byte[]>> formsByDistance = new TreeMap<>();
+        for (Slice old : dropped) {
+            if (element instanceof FieldsCodec
+                    && Tag.RECORD.marks(old)
+                    && element.mayBeRebuiltFrom(item, old)
+                    && !element.hides(ScalarCodec.withZerosForDoubles(old))) {
+                byte[] form = element.encodeOver(item, old);
+                Slice changes = Slice.of(Tag.RECORD.with(FieldCursor.difference(
+                        Values.copy(Tag.RECORD.payload(old)), Values.copy(Tag.RECORD.payload(Slice.of(form))))));
+                if (Values.same(changes, ScalarCodec.withZerosForDoubles(changes))) {
+                    formsByDistance
+                            .computeIfAbsent(
+                                    Values.toParts(Tag.RECORD, changes).size(),
+                                    any -> new TreeSet<>(Arrays::compareUnsigned))
+                            .add(form);
+                }
+            }
+        }
+        return formsByDistance.isEmpty()
+                ? Set.of()
+                : formsByDistance.firstEntry().getValue();
     }
 
     /** Returns whether a form of an element differs from the fresh one wherever another does, and in the same way. */
@@ -74,7 +105,7 @@ interface ContainerCodec extends Codec {
         return IntStream.range(0, fresh.length).allMatch(i -> other[i] == fresh[i] || other[i] == form[i]);
     }
 
-    private static boolean hidesOnlyDigits(Codec element, Slice stored) {
+    static boolean hidesOnlyDigits(Codec element, Slice stored) {
         return element.hides(stored) && !element.hides(ScalarCodec.withZerosForDoubles(stored));
     }
 

@@ -8,8 +8,10 @@ import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,22 +74,46 @@ record ListCodec(Codec element) implements ContainerCodec {
                     .computeIfAbsent(element.decodeNullable(part), any -> new ArrayDeque<>())
                     .add(part);
         }
-        List<byte[]> parts = new ArrayList<>();
+        List<@Nullable Object> items = new ArrayList<>((List<?>) value);
+        List<byte[]> parts = new ArrayList<>(Collections.nCopies(items.size(), Values.NULL));
+        List<byte[]> kept = new ArrayList<>();
         Map<Integer, @Nullable Object> added = new HashMap<>();
-        requireNoChoice((List<?>) value, stored, storedByValue);
-        for (Object item : (List<?>) value) {
-            Deque<Slice> equal = storedByValue.get(item);
-            Slice match = equal == null ? null : equal.poll();
-            if (match == null) {
-                added.put(parts.size(), item);
+        requireNoChoice(items, stored, storedByValue);
+        // Those that were read go first, or a built one could take the hidden parts which one of them brings along too.
+        for (boolean isBuilt : List.of(false, true)) {
+            for (int place = 0; place < items.size(); place++) {
+                Object item = items.get(place);
+                if (element.mayKeep(item) == isBuilt) {
+                    Slice match = takeMatch(item, storedByValue.get(item));
+                    if (match == null) {
+                        added.put(place, item);
+                    }
+                    parts.set(place, element.encodeOver(item, match));
+                    kept.add(isBuilt && match != null ? Values.copy(match) : parts.get(place));
+                }
             }
-            parts.add(element.encodeOver(item, match));
         }
         List<Slice> dropped =
                 storedByValue.values().stream().flatMap(Deque::stream).toList();
         added.forEach((place, item) -> parts.set(place, ContainerCodec.encodeAdded(element, item, dropped)));
-        ContainerCodec.requireNoneRebuilt(element, Values.toParts(Tag.LIST, stored), parts, added.values());
+        ContainerCodec.requireNoneRebuilt(
+                element, Values.toParts(Tag.LIST, stored), kept, element instanceof EnumCodec ? added.values() : items);
         return Values.ofParts(Tag.LIST, parts);
+    }
+
+    /** Takes the one that the item was read from out of the equal stored elements, or else the first. */
+    private @Nullable Slice takeMatch(@Nullable Object item, @Nullable Deque<Slice> equal) {
+        if (equal != null && equal.size() > 1 && !element.mayKeep(item)) {
+            byte[] own = element.encodeNullable(item);
+            for (Iterator<Slice> parts = equal.iterator(); parts.hasNext(); ) {
+                Slice part = parts.next();
+                if (Arrays.equals(own, element.encodeNullable(element.decodeNullable(part)))) {
+                    parts.remove();
+                    return part;
+                }
+            }
+        }
+        return equal == null ? null : equal.poll();
     }
 
     /** Stored elements that differ only in hidden parts are read as equal. If only some of them are to stay, or the order changes, nothing says which goes where. */

@@ -73,12 +73,14 @@ record SetCodec(Codec element) implements ContainerCodec {
         List<byte[]> parts = new ArrayList<>();
         before.stream().filter(part -> !element.knows(part)).forEach(part -> parts.add(Values.copy(part)));
         List<@Nullable Object> added = new ArrayList<>();
+        List<byte[]> matched = new ArrayList<>();
         for (Object item : (Set<?>) value) {
             List<Slice> equal = byValue.get(item);
             if (equal == null || ContainerCodec.wasReadElsewhere(element, item, equal)) {
                 added.add(item);
             } else {
                 parts.addAll(ContainerCodec.encodeOverEqual(element, item, equal));
+                equal.forEach(part -> matched.add(Values.copy(part)));
             }
         }
         Set<byte[]> kept = sorted(parts);
@@ -86,7 +88,8 @@ record SetCodec(Codec element) implements ContainerCodec {
                 .filter(part -> !kept.contains(Values.copy(part)))
                 .toList();
         added.forEach(item -> parts.add(ContainerCodec.encodeAdded(element, item, dropped)));
-        ContainerCodec.requireNoneRebuilt(element, before, parts, added);
+        matched.addAll(parts);
+        ContainerCodec.requireNoneRebuilt(element, before, matched, (Set<?>) value);
         return Values.ofParts(Tag.SET, sorted(parts));
     }
 

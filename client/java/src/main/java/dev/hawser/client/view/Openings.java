@@ -68,6 +68,8 @@ public final class Openings {
         this.views = views;
         this.beforeAsking = beforeAsking;
         this.probeEarly = probeEarly;
+        views.askAboutOpens(() ->
+                waiting.stream().anyMatch(opening -> opening.distinct.stream().allMatch(views::hasReceived)));
     }
 
     /** Tells whether the gateway has been asked for shares, and has not answered. */

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ public final class Views {
     private boolean trailHasDoubts;
     private boolean layoutStale;
     private boolean heldBack;
+    private BooleanSupplier hasAllOfAnOpen = () -> false;
 
     /** Written under this object's lock, since any thread may take a share out of it. */
     private volatile View latest;
@@ -237,11 +239,22 @@ public final class Views {
         }
     }
 
-    /** The last shares go aside for the sake of an open. Until that has brought one, the view has nothing to gain by leaving them out. */
+    /** The last shares go aside for the sake of an open. Until that can return, the view has nothing to gain by leaving them out. */
     private boolean wouldLoseAll() {
         return !unavailable.isEmpty()
-                && unavailable.size() == byId.size()
-                && !latest.shares().isEmpty();
+                && !latest.shares().isEmpty()
+                && byId.values().stream().noneMatch(share -> share.handedOut && !share.unavailable)
+                && !hasAllOfAnOpen.getAsBoolean();
+    }
+
+    /** Takes the means to tell whether all the shares of some open that waits have been received. */
+    void askAboutOpens(BooleanSupplier question) {
+        hasAllOfAnOpen = question;
+    }
+
+    boolean hasReceived(String name) {
+        LiveShare share = byName.get(name);
+        return share != null && share.standing == Standing.CURRENT && !share.unavailable;
     }
 
     /**

@@ -178,7 +178,11 @@ class VersionsTest {
         assertThatThrownBy(() -> mapper.put(share, KEY, rebuilt)).isInstanceOf(MappingException.class);
         assertThat(stored()).isEqualTo(STORED);
 
-        mapper.put(share, KEY, new Routed(List.of(new OldStop("Kiel"))));
+        List<OldStop> read = Objects.requireNonNull(mapper.get(share, KEY)).route();
+        mapper.put(
+                share,
+                KEY,
+                new Routed(read.stream().filter(new OldStop("Kiel")::equals).toList()));
         mapper.put(share, KEY, rebuilt);
         assertThat(stored().route()).containsExactly(new NewStop("Hull", 0), new NewStop("Kiel", 2));
     }
@@ -808,6 +812,120 @@ class VersionsTest {
         ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("last", BILL.last()));
 
         assertThat(bills.hasRead(KEY)).isTrue();
+    }
+
+    @Test
+    void andOneOnARecordOrAListOfRecordsThatWasRead() {
+        record Route(int weight, NewStop last, List<NewStop> stops) {}
+        ObjectMapper<Route> mapper = ObjectMapper.of(Route.class);
+        byte[] stored = mapper.encode(new Route(1, new NewStop("Oslo", 1), List.of(new NewStop("Hull", 2))));
+        Route read = mapper.decode(stored);
+
+        Map.of("last", read.last(), "stops", read.stops()).forEach((field, value) -> {
+            ShareWriter routes = shareWith(stored);
+            mapper.update(routes, KEY, Update.set("weight", 2).onlyIf(field, value));
+            assertThat(routes.hasRead(KEY)).as(field).isTrue();
+        });
+    }
+
+    @Test
+    void andOneOnAFloat() {
+        record Box(int weight, float tons) {}
+        ShareWriter boxes = shareWith(ObjectMapper.of(Box.class).encode(new Box(1, 7)));
+
+        ObjectMapper.of(Box.class).update(boxes, KEY, Update.set("weight", 2).onlyIf("tons", 12.3f));
+
+        assertThat(boxes.hasRead(KEY)).isTrue();
+    }
+
+    /** The newer program stores a fee of 5.00 after the snapshot. The old one would read that as 5, so its guard must not fail. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-guard-trips-over-a-new-scale.md", withExceptions = AssertionError.class)
+    void aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow() {
+        ObjectMapper<Bill> newer = ObjectMapper.of(Bill.class);
+        ShareWriter bills = shareWith(newer.encode(new Bill(1, BigDecimal.ONE, List.of(), BILL.last())));
+
+        ObjectMapper.of(OldBill.class)
+                .update(bills, KEY, Update.set("weight", 2).onlyIf("fee", 5));
+
+        assertThat(bills.hasRead(KEY) || Fields.matches(newer.encode(BILL), Fields.of("fee", Values.ofLong(5))))
+                .as("the body runs again, or the leader finds the guard true")
+                .isTrue();
+    }
+
+    @Test
+    void aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays() {
+        record Route(List<NewStop> stops) {}
+        record OldRoute(List<OldStop> stops) {}
+        var stored = new Route(List.of(new NewStop("Hull", 1), new NewStop("Kiel", 2)));
+
+        assertRefused(() -> edited(
+                stored,
+                OldRoute.class,
+                read -> new OldRoute(List.of(new OldStop("Kiel"), read.stops().get(1)))));
+        assertThat(edited(
+                        stored,
+                        OldRoute.class,
+                        read -> new OldRoute(List.of(
+                                new OldStop("Hull"),
+                                read.stops().get(0),
+                                read.stops().get(1)))))
+                .isEqualTo(new Route(List.of(new NewStop("Hull", 0), new NewStop("Hull", 1), new NewStop("Kiel", 2))));
+    }
+
+    @Test
+    void droppingOneElementAndRenumberingTheOthersIsRefused() {
+        record Lift(int number, String container) {}
+        record Plan(List<Lift> list, Set<Lift> set) {}
+        record OldLift(int number) {}
+        record OldPlan(List<OldLift> list, Set<OldLift> set) {}
+        List<Lift> lifts = List.of(new Lift(1, "MSKU1"), new Lift(2, "TGHU2"));
+        var stored = new Plan(lifts, Set.copyOf(lifts));
+
+        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(List.of(new OldLift(1)), read.set())));
+        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(read.list(), Set.of(new OldLift(1)))));
+        assertThat(edited(stored, OldPlan.class, read -> new OldPlan(read.list().subList(1, 2), read.set())))
+                .isEqualTo(new Plan(lifts.subList(1, 2), stored.set()));
+    }
+
+    @Test
+    void soIsRebuildingAnElementInAnotherList() {
+        record Plan(List<NewStop> ahead, Map<String, Set<NewStop>> done) {}
+        record OldPlan(List<OldStop> ahead, Map<String, Set<OldStop>> done) {}
+        var hull = new NewStop("Hull", 1);
+        var stored = new Plan(List.of(hull), Map.of());
+        Map<String, Set<OldStop>> rebuilt = Map.of("May", Set.of(new OldStop("Hull")));
+
+        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(List.of(), rebuilt)));
+        assertRefused(() -> ObjectMapper.of(OldPlan.class)
+                .update(
+                        shareWith(ObjectMapper.of(Plan.class).encode(stored)),
+                        KEY,
+                        Update.set("ahead", List.of()).andSet("done", rebuilt)));
+        assertThat(edited(
+                        stored, OldPlan.class, read -> new OldPlan(List.of(), Map.of("May", Set.copyOf(read.ahead())))))
+                .isEqualTo(new Plan(List.of(), Map.of("May", Set.of(hull))));
+        assertThat(edited(stored, OldPlan.class, read -> new OldPlan(read.ahead(), rebuilt)))
+                .isEqualTo(new Plan(List.of(hull), Map.of("May", Set.of(new NewStop("Hull", 0)))));
+    }
+
+    @Test
+    void aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour() {
+        record Exact(String id, String state, double latitude) {}
+        record ExactLoad(List<Exact> boxes) {}
+        record Box(String id, String state, float latitude) {}
+        record Load(List<Box> boxes) {}
+        UnaryOperator<Load> lift = load -> new Load(load.boxes().stream()
+                .map(box -> new Box(box.id(), "out", box.latitude()))
+                .toList());
+
+        assertThat(edited(
+                        new ExactLoad(List.of(new Exact("a", "in", 51.5), new Exact("b", "in", 51.500001))),
+                        Load.class,
+                        lift))
+                .isEqualTo(new ExactLoad(List.of(new Exact("a", "out", 51.5), new Exact("b", "out", 51.500001))));
+        assertRefused(() -> edited(
+                new ExactLoad(List.of(new Exact("a", "in", 51.5), new Exact("a", "in", 51.500001))), Load.class, lift));
     }
 
     @Test

@@ -1,0 +1,19 @@
+# A true guard fails if another program has just stored the same value in another form
+
+Reports: none. Harm: wrong answer. State: partly fixed.
+
+**Found by** a tester of [an earlier fix](a-typescript-guard-trips-over-a-stored-null.md). Its developer found the case that is left.
+
+**How it showed.** Just after the other language had stored an equal value, 10 of 10 guards on a nested record that had been read failed, in both clients. So did 19 of 20 Java guards on the float 12.3.
+
+**Cause.** A leader compares bytes. A guard on a value with several forms must therefore read its key, but only one on a built record did.
+
+**Fix.** Any record in a guard makes it read its key, and in Java any float does.
+
+*What is left.* A whole number has other forms too, once a newer program has widened it to `BigDecimal` and stores 5.00. An old program's guard for 5 holds if its copy shows that, and fails if it does not yet. Reading the key for every guard on a number would cure it, and would end the promise that such guards cause no conflicts. A leader that compares numbers by their value would too, but servers treat values as opaque. Neither was built.
+
+**Cost.** Such updates can conflict with a change to another field.
+
+**Test.** `VersionsTest.andOneOnARecordOrAListOfRecordsThatWasRead`, `andOneOnAFloat`, and "so does a guard on a nested record that was read" in `stale-copies.test.ts`, failed before. `aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow` is expected to fail.
+
+**For users.** An old program's guard on a number can fail wrongly if a newer one, which has widened the field to `BigDecimal`, has just stored that same number as a decimal, such as 5.00 for 5.

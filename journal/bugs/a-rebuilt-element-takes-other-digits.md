@@ -1,0 +1,15 @@
+# A rebuilt element takes the digits of its neighbour's double
+
+Reports: none. Harm: lost data. State: fixed.
+
+**Found by** a tester of the clients.
+
+**How it showed.** A newer program had stored the latitudes 51.5 and 51.500001. One that reads them as floats rebuilt both elements, and both were then 51.500001.
+
+**Cause.** An element [keeps the digits](a-widened-number-loses-its-scale.md) of any dropped one with the same float. A number that is exactly a float did not count as a rival.
+
+**Fix.** It takes them from the dropped records that have all its floats, and differ from it in the fewest fields. If those disagree, the edit is refused. Only if there are none does the old rule apply.
+
+**Cost.** A few more edits are refused, where two elements are equally close and differ in such digits.
+
+**Test.** `VersionsTest.aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour`, which failed before.

@@ -1,0 +1,15 @@
+# A failed open of several shares takes the last shares from a process
+
+Reports: none. Harm: broken promise. State: fixed.
+
+**Found by** a tester of [the fix for an open of one](failed-open-takes-all-shares.md).
+
+**How it showed.** A process whose only share was down opened that share and a healthy one. The call failed, and left the view empty, in both clients.
+
+**Cause.** The healthy share arrived, so a view without the lost one was published. It was dropped again when the call failed.
+
+**Fix.** The last shares stay until the view can have a share that the application holds, or all the shares of some open.
+
+**Cost.** None.
+
+**Test.** `SharesAsideTest.theyAlsoStayIfThatOpenStillWaitsForOneOfThem`, and "nor does one that has brought a share" in `lost-group.test.ts`, which failed before.
