@@ -13,3 +13,5 @@ Reports: C10. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `lost-group.test.ts`, "an open that fails does not take the last shares", which failed before the fix. The report had no reproduction for TypeScript.
+
+**Review.** A tester ran [the same cases as for Java](failed-open-takes-all-shares.md) with real Node processes and servers, with the same results. The share stayed in the snapshot after a plain failed open, and calls on it were refused at once. It was still lost if the open also named a healthy share, and its lost one was already open or still being asked for. That has [since been mended](an-open-of-several-takes-all-shares.md). No browser was tried.

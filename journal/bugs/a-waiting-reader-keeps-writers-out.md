@@ -19,3 +19,5 @@ A limit of half a second was tried first, and failed calls with those too. To sp
 
 **Test.** `TurnTakingTest.aReadersTurnThatWaitsLongLetsGoOfTheSideOnWhichItHasNotLost` and `aReadersOldRankIsPaidForThoughItsTurnIsWithdrawnBeforeItComes`, which failed before the fix, as did `ContentionTest.aTurnNamesFirstTheShareOfItsLatestLoss`.
 On a real server the writer now had 59 commits in 30 s, with gaps of 3.6 s at most. When the turn was withdrawn every 2.5 s, it had 12, with gaps of 2.5 s.
+
+**Review.** A tester attacked a real secured server with one group, where eight writers each had a key of their own. Turns that waited behind the reader's own long turns, and claimed one key each, held a writer up for 3.1 s at most, and no call failed. But [the later rule](a-reader-in-two-long-queues.md) that a write starts the 3 s again opened another road. Turns that also claim the keys of earlier writers let those through one by one, and so prolong each other. Ten calls then ran out of their 10 s in a minute, and with 14 writers and longer deadlines one took 18 s. That was reported as a new find. Turns in several groups, and the pause after an old rank, were only read.

@@ -13,3 +13,5 @@ Reports: K44. Harm: broken promise. State: fixed.
 **Cost.** While a process has a share aside, its commits stay unacknowledged.
 
 **Test.** `OutcomesTest.outcomesAreNotAcknowledgedPastAShareThatIsAside`, which failed before the fix.
+
+**Review.** A tester kept outcomes for 10 s on three real servers, and cut one off in one direction, so that two Java processes had an unknown commit in a share that then went aside. One closed that share meanwhile. After 6,000 more commits each and 100 s, both ids still resolved as committed. So did a commit that a process had heard of while a share was aside, though those of processes with all their shares had expired. A body that began before the share went aside was refused, so the very case above, a commit below the view, was not brought about. It and the TypeScript client were only read. Nothing was found.

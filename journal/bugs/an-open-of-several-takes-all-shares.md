@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `SharesAsideTest.theyAlsoStayIfThatOpenStillWaitsForOneOfThem`, and "nor does one that has brought a share" in `lost-group.test.ts`, which failed before.
+
+**Review.** A tester reran both cases that had shown it, once each with real Java and Node processes and servers. The lost share now stayed in the view. An open of the healthy share alone, during the failing call or after it, returned within 0.1 s, and all shares were usable when the group was back. Nothing was found.

@@ -13,3 +13,5 @@ Reports: C10. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `SharesAsideTest.theLastSharesStayInTheViewUntilAnOpenHasBroughtAnother`, which failed before the fix. The first reproduction no longer shows it.
+
+**Review.** A tester killed the server of the only share that some real Java processes held, and had each fail to open something. The share stayed in the view after opens of a lost share, of a lost and a healthy one that were both new, and of one that does not exist. Calls on it were refused at once, and it came back with its group. But the fix was not whole. After `open` of a healthy share together with the lost one that is already open, or with one whose earlier request is still out, the call failed and the view was empty. The healthy share is then asked for alone, joins, and is dropped again. That has [since been mended](an-open-of-several-takes-all-shares.md).

@@ -13,3 +13,5 @@ Reports: K18. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `SlowLinkLimitsTest.aLargeCommitGoesUpOnce`, which is the first reproduction, and failed before the fix.
+
+**Review.** A tester sent commits from real Java and Node processes to a real server, through a proxy that let 256 kbit/s up: one of 500 KB, one of 1 MB, and three of 300 KB at once. Each went up once, took the time that the link needs, and was applied once. One whose connection was reset half way was sent once more, and applied once. A commit on a key that had just been hot went up once too, but by the main session, so a large copy on a shortcut was not tried. Nor was TLS. Nothing was found.

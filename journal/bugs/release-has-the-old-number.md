@@ -13,3 +13,5 @@ Reports: S11. Harm: broken promise. State: fixed.
 **Cost.** None. The protocol for clients, the one between servers and the data folder each have a new version, since other fixes change them. Builds from before that are refused.
 
 **Test.** `FormatsTest.theTableOfReleasesHasARowForThisOneWithItsFormats`, which failed before the table was mended.
+
+**Review.** A tester built the first commit that called itself 0.2.0, and ran it against this build, which prints 0.3.0. Each refused the other's clients and data folder, and named both versions. This build left the refused folder as it was. A backup by the old build restored into the new one, with the same count of 772 objects, and the old one refused the new backup as format 2. That build still spoke version 1 to clients, where the table has 2 for the release, so it is not the last 0.2.0. The refusal between servers was not seen, as those runs were too short. The table's row agrees with `docs/format-versions.txt`. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** `StormByShortcutTest.theShortcutsFollowANewLeader`, which is unchanged, and "a shortcut of another era is dialled again at the next tick" in `shortcuts.test.ts`. Both failed before the fix.
+
+**Review.** A tester had two Java and two Node processes rewrite one key, and killed or froze its leader six times, with proxies that noted each dial. Every process had a lasting shortcut to the new leader within 1 s, from one dial, and all 8,917 confirmed values were distinct. No shortcut was given up there, so the changed lines were only read. They allow one dial a tick. In an earlier run, whose sampling also stalled the links between the servers, shortcuts took up to 3.1 s in two of six faults and were not seen in one, and 21 calls were refused. Its values were right too. Nothing was found.

@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** One more request.
 
 **Test.** `PlacementTest.everyPageOfTheSharesIsRead`.
+
+**Review.** A tester made 51,000 shares on a real server, under the prefix of a run of `storm` and with names that sort before its own share. The first page ended at 50,000. `hawser bench` ran to its end, without a violation. The build before the fix was not run. Nothing was found.
