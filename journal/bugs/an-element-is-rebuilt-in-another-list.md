@@ -8,12 +8,12 @@ Reports: none. Harm: lost data. State: partly fixed.
 
 **Cause.** Each list and set was checked alone. TypeScript also counted any added record that had the field as the dropped one's successor.
 
-**Fix.** Java checks all the lists and sets of an edit together, by the type of their elements (`MovedElements`). In TypeScript, a record that was read counts only for the element that it was read from.
+**Fix.** Java checks all the lists and sets of an edit together, by the type of their elements (`MovedElements`). In TypeScript, a record that was read counts only for an element that it was read from, or lately written as.
 
 *What is left, and why it has no fix.* TypeScript has no types when it runs. A program that drops `{id, owner}` from one array and adds `{id}` to another may have forgotten the owner, or may keep a list of another type, such as a log. The two calls are the same, so refusing the first would refuse the second, in a program that knows all the fields.
 
-**Cost.** An old Java program needs two puts to drop such an element from one list and add an unrelated one to another. Its edits of objects with unknown parts decode them twice more. A TypeScript record keeps its encoded form for as long as it lives.
+**Cost.** An old Java program needs two puts to drop such an element from one list and add an unrelated one to another. Its edits of objects with unknown parts decode them twice more. TypeScript hashes each record that it decodes. It also throws if a program saves an element that somebody else has changed since it was read, beside a built one that lacks one of its fields. Naming that field with `null` avoids it.
 
-**Test.** `VersionsTest.soIsRebuildingAnElementInAnotherList`, and "nor does an element that was read elsewhere" in `edits.test.ts`, failed before. The test after that one is expected to fail.
+**Test.** `VersionsTest.soIsRebuildingAnElementInAnotherList`, and "nor does an element that was read elsewhere" in `edits.test.ts`, failed before. The two after it failed on the first form of the fix, which a tester broke: it kept whole objects in memory, and refused the second save of a working copy. The next is expected to fail.
 
 **For users.** A TypeScript program that takes an element out of one nested array, and builds a copy field by field in another, loses the fields that it does not name, so copy it with `{ ...old }`.

@@ -141,6 +141,25 @@ test('nor does an element that was read elsewhere', () => {
   expect(() => encodeOver([{ kg: 3 }, another], stored)).toThrow("'hazard'");
 });
 
+test('but a working copy can be saved again and again, and then beside a new element', () => {
+  let stored = encodeValue([explosive(light)]);
+  const parcels = decodeValue(stored) as { kg: number }[];
+
+  for (let kg = 2; kg < 30; kg++) {
+    parcels[0]!.kg = kg;
+    stored = encodeOver(kg < 29 ? parcels : [...parcels, light], stored);
+  }
+
+  expect(decodeValue(stored)).toEqual([explosive({ kg: 29 }), light]);
+});
+
+test('and a nested record of a copy can be replaced by one that was read elsewhere', () => {
+  const stored = encodeValue([{ cargo: explosive(light) }, { cargo: heavy }]);
+  const parcels = [{ cargo: decodeValue(encodeValue(explosive(heavy))) }, { cargo: { kg: 3 } }];
+
+  expect(decodeValue(encodeOver(parcels, stored))).toEqual(parcels);
+});
+
 // journal/bugs/an-element-is-rebuilt-in-another-list.md
 test.fails('an element that is rebuilt in another list does not lose a field in silence', () => {
   const stored = encodeValue({ waiting: [explosive(light)], done: [] });

@@ -34,8 +34,9 @@ export const TYPE_FIELD = '$type';
  * missing field, so it is written back as it came. A record or collection is what a built one in its place is an edit of.
  */
 const origins = new WeakMap<object, Fields>();
-/** The encoded values that those records were read from. */
-const sources = new WeakMap<object, Uint8Array>();
+/** Hashes of what each of those records was read from, and lately written as. They tell which stored element it stands for. */
+const forms = new WeakMap<object, number | number[]>();
+const KEPT_FORMS = 8;
 const KEPT_TAGS: readonly unknown[] = [Tag.null, Tag.record, Tag.list, Tag.set, Tag.map];
 
 /** Java can store it, and it stays for as long as a field is given the same. */
@@ -76,7 +77,22 @@ function encodeRecord(record: Record<string, unknown>, encodePart: PartEncoder):
     if (!isNull(value) || stored?.[0] === Tag.null)
       fields.set(name, encodePart(value, isEdit(value) || Object.is(value, -0) ? stored : undefined));
   }
-  return writeFields(fields);
+  const encoded = writeFields(fields);
+  if (origin) noteForm(record, hashOf(encoded));
+  return encoded;
+}
+
+const formsOf = (record: object): number[] => [forms.get(record) ?? []].flat();
+
+function noteForm(record: object, form: number): void {
+  const known = formsOf(record);
+  if (!known.includes(form)) forms.set(record, [...known.slice(1 - KEPT_FORMS), form]);
+}
+
+function hashOf(bytes: Uint8Array): number {
+  let hash = 0x811c9dc5;
+  for (let i = 0; i < bytes.length; i++) hash = Math.imul(hash ^ bytes[i]!, 0x01000193);
+  return hash;
 }
 
 function decodeRecord(encoded: Uint8Array): Record<string, unknown> {
@@ -86,7 +102,7 @@ function decodeRecord(encoded: Uint8Array): Record<string, unknown> {
     record,
     new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]) || isNegativeZero(value))),
   );
-  sources.set(record, encoded);
+  forms.set(record, hashOf(encoded.subarray(1)));
   return record;
 }
 
@@ -177,13 +193,8 @@ export const isNull = (value: unknown): value is null | undefined => value === n
 function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Array[]): string | undefined {
   if (!successors.some(isEdit)) return undefined;
   const records = stored.flatMap((value) => fieldsIn(value) ?? []);
-  // One that was read elsewhere brings its own fields, and so says nothing about those of these.
-  const storedKeys = new Set(stored.map(keyOfBytes));
-  const candidates = successors
-    .filter(isRecord)
-    .filter((record) => !wasRead(record) || storedKeys.has(keyOfBytes(sources.get(record)!)));
   for (const choice of groupBy(records, (fields) => keyOfBytes(fields.get(TYPE_FIELD) ?? NO_BYTES)).values()) {
-    const heirs = candidates.filter((record) => !isAnotherChoice(record, choice[0]!));
+    const heirs = successors.filter(isRecord).filter((record) => !isAnotherChoice(record, choice[0]!));
     const lost = heirs.some(isBuilt) ? fieldWithoutHeir(heirs, choice) : undefined;
     if (lost !== undefined) return lost;
   }
@@ -193,7 +204,12 @@ function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Arra
   const added = successors
     .flatMap(elementsOf)
     .filter((element) => !dropped.get(keyOfBytes(encodeValue(element)))?.pop());
-  return fieldLeftOut(added, [...dropped.values()].flat());
+  const gone = [...dropped.values()].flat();
+  // A record that was read elsewhere brings its own fields, and so says nothing about those of these.
+  const goneForms = new Set(gone.map((element) => hashOf(element.subarray(1))));
+  const mayStandForOne = (element: unknown) =>
+    !isRecord(element) || !wasRead(element) || formsOf(element).some((form) => goneForms.has(form));
+  return fieldLeftOut(added.filter(mayStandForOne), gone);
 }
 
 /** Each stored record with a field needs an heir of its own that names it, if some built heir does not. */
