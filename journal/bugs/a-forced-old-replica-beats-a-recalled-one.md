@@ -1,6 +1,6 @@
 # A forced old replica takes its group back from the server that it was drained to
 
-Reports: none. Harm: lost data. State: partly fixed.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the fix for [a drain that a force has lost](a-forced-directory-forgets-a-drain.md).
 
@@ -19,14 +19,22 @@ A forced leader that owes its majority to a server that has left stops. So does 
 Meanwhile the true replicas hold out (`Defence`). One that holds the floor of a group that has moved ignores a forced candidate, and a forced leader that contradicts it, for 20 election timeouts in each term. An order to force it that knew of the floor ends that, and so does a floor that it lacks.
 The first form held out for ever. A rightful leader that needed that very replica as a voter then never raised the floor, and `status` named no problem.
 
-**What is left.** The forced replicas learn what they are from the directory. If they reach the true ones but no directory for longer than those hold out, a true replica stops as before, and keeps its files. The same goes for forced replicas that restart and elect nobody, or whose leader fails just then: they do not stop until a true leader reaches them. If the true replicas need a force before that, it can go on from the forced log. The directory's own group has none of these rules.
+**A third way.** The tester of that fix showed two more cases in stories. If the directory was down when the sides met, a true replica stopped, as it held out only for some seconds. If servers failed just then, a further force went on from the forced log, though a server with every commit was up: the survey compared only where the logs end.
+Its developer found a sibling that needs no further force. If the third replica goes back to an old copy too, most holders follow the forced leader. The server that the group has moved to is no voter by that log, and was never asked.
 
-**Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out. In a group that has ever moved, a replica that a rightful force has left out may stop, or vote, some nine seconds later than it did.
+**Its fix.** Each replica reports where forces have made its log skip terms (`Gaps`). If the best log has skipped the floor, and a surveyed replica has the floor, the force is refused, and `status` names both sides in place of saying that all will recover.
+A leader whose log has skipped the floor asks the holders, if some are not its voters (`Canvass`), and serves nobody if one has the floor. The seconds of the `Defence` count from a fresh read of the directory.
+The true log is not chosen automatically, because that would not be sound. A directory that was put back to before a rightful force shows the same picture, and then the forced log has the later commits.
+A rightly forced leader also stopped if a drained server acknowledged before a slow holder. It now gives the holders three seconds.
+
+**What is left.** A force cannot tell a dead server from one that is out of reach. If most holders are on old or empty disks, and every server with the floor is silent, the forced log goes on, as after a rightful force. The replica that was left out stops when it returns, and keeps its files.
+A holder that is slower than three seconds can still make a rightly forced leader stop, until a restart. The directory's own group has none of these rules.
+
+**Cost.** None in normal running. The server that has stopped needs an operator, as after any force that has left it out. In a group that has ever moved, a replica that a rightful force has left out may stop, or vote, some nine seconds later than it did, and not while it cannot read the directory.
+A force on copies from before a move serves two seconds later. If the server that it has left out returns before then, the group waits for the operator's choice. The report that a server gives to a survey has one more field.
 
 **Test.** `RivalOfARecalledDrainTest`, whose first four stories lost a commit before the first fix. The tester's two stories on real servers, run once each, then kept the count at 302. Of the second way, `soItDoesIfOnlyOneOfThreeReplicasHasMoved` lost a commit or the leader before its fix, and `aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies` failed on the first form of that. The tester's story on real servers, run once with each of the two as the forced leader, now keeps the count at 301.
-Two stories show what is left, and are expected to fail. In `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` a true replica stops, and the group has no majority. In `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` a confirmed commit is lost, though a server that has it is up during the second force.
+Of the third way, `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` and `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` were expected failures. The second now demands the refusal, and follows its advice. `norDoesItIfTheCommitsAreLeftOnAVoterOfTheForcedLog`, `aForcedLeaderWaitsWhileTheServerThatTheGroupMovedToHasWhatItLacks`, `soItDoesIfThatIsOneOfItsFiveVoters` and `soItDoesIfTheDrainedServerAcknowledgesBeforeASlowHolder` fail without this fix too. It has not been run on real servers.
 
 **Review.** A tester of the second fix read it, and ran these on real servers, once each. Two runs without a force, under load, with drains, kills, pauses and cuts, and with three replicas and one, broke no promise and stopped no replica as a rival. Eight rightful forces of a group that had moved, from old copies or empty disks, with the directory sound or forced too, each started the group, which then committed. The forced pair behind a cut left the count at 301.
-In stories only, the tester showed the two cases that are left. In one more, a second force beside a restarted replica of the forced pair elected nobody, as before this fix. But in one of two runs the true replica was still running after 75 seconds, and `status` said that the group would recover by itself. By reading, each new term starts the `Defence` again.
-
-**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, and the directory is down or servers fail when the two sides meet, a further force can go on without what the others confirmed, so make sure that the missing servers are off before you force.
+In stories only, the tester showed the two cases of the third way. In one more, a second force beside a restarted replica of the forced pair elected nobody, as before this fix. But in one of two runs the true replica was still running after 75 seconds, and `status` said that the group would recover by itself. That force is now refused.

@@ -1,5 +1,6 @@
 package dev.hawser.replication;
 
+import dev.hawser.replication.log.Gaps;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 import java.util.List;
@@ -64,6 +65,9 @@ public interface Replica {
     /** Returns how far its log reaches. */
     Reach reach();
 
+    /** Returns what forces have made its log skip. It knows of none while it is still reading its checkpoint. */
+    Gaps gaps();
+
     /** Lets it vote without waiting for the others. The caller must know that this server has never run the replica before. */
     void voteAsFounder();
 
@@ -79,11 +83,23 @@ public interface Replica {
     boolean isFollowedAmong(List<Integer> servers);
 
     /**
+     * Tells a leader whether it must wait, as a force has made its log go on without the floor, which one of these servers may have.
+     * It asks them if they are not all its voters, and gives those that are silent a few election timeouts. The caller repeats it.
+     */
+    boolean awaitsHolders(Position floor, List<Integer> holders);
+
+    /**
      * Names the directory's floor of a group that has moved. While the replica holds that entry, it ignores for some seconds a forced
      * candidate, and a forced leader that lacks its commits. An order to force this replica that knew of the floor ends that. The caller repeats
      * it with later floors.
      */
     void defend(Position floor);
+
+    /** Tells whether it {@linkplain #defend ignores} a force, and has yet to hear that the directory has been read since that began. */
+    boolean defendsUntilDirectoryIsRead();
+
+    /** Says that the directory has just been read, so that the forced replicas can read it too. The seconds of a defence count from then. */
+    void noteDirectoryRead();
 
     /** Tells whether the group was seen, in this run or an earlier one, to have gone on without commits that are here. */
     boolean isOutlived();

@@ -21,6 +21,7 @@ import dev.hawser.server.safety.Findings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -203,6 +204,8 @@ public final class Admin {
                             + " To give those up, switch the servers off first",
                     group.leftBehind(),
                     group.entry.number());
+            Optional<String> rivalry = group.rivalry();
+            Refusal.unless(rivalry.isEmpty(), "%s", rivalry.orElse(""));
             Refusal.unless(
                     group.isMajorityRunning(),
                     "group %d needs a majority of servers %s to be running, if only with empty disks, and has %s",

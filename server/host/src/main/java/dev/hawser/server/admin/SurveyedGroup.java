@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** One group, as the replicas that answered a survey describe it. */
 final class SurveyedGroup {
@@ -93,6 +94,49 @@ final class SurveyedGroup {
         Reach furthest = reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
         Position floor = reported.stream().map(Outage::floor).reduce(entry.floor(), Position::max);
         return reported.stream().map(outage -> outage.reaching(furthest, floor)).toList();
+    }
+
+    /**
+     * Says so if the log that leads, or that a force would go on from, has been forced to go on without the floor, which another server has.
+     * As a rule that server has the true history. But the directory may be the one that is out of date, so the choice is the operator's.
+     */
+    Optional<String> rivalry() {
+        Optional<ReplicaReport> best = leader != 0
+                ? Optional.ofNullable(byServer.get(leader))
+                : running().stream()
+                        .map(server -> Objects.requireNonNull(byServer.get(server)))
+                        .max(Comparator.comparing(SurveyedGroup::lastOf));
+        if (entry.number() == Directory.GROUP || best.isEmpty()) {
+            return Optional.empty();
+        }
+        ReplicaReport rival = best.get();
+        // A leader waits only if the group has moved, and knows no more of the other logs than where they end.
+        if (leader != 0 && rival.status().electors().containsAll(entry.holders())) {
+            return Optional.empty();
+        }
+        List<Integer> passedOver = serversWhere(replica -> rival.gaps().passOver(entry.floor(), lastOf(replica))
+                && (leader != 0 || !replica.gaps().cover(entry.floor())));
+        if (passedOver.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Integer> forced = serversWhere(replica -> replica.gaps().cover(entry.floor())
+                && !passedOver.contains(replica.outage().server()));
+        return Optional.of(
+                ("group %d has two histories: an earlier force has made servers %s go on without confirmed commits that"
+                                + " servers %s have. To keep those commits, switch off servers %2$s before you force the group, and save their folders."
+                                + " See 'When a group has two histories' in docs/operations.md")
+                        .formatted(entry.number(), forced, passedOver));
+    }
+
+    private List<Integer> serversWhere(Predicate<ReplicaReport> test) {
+        return byServer.entrySet().stream()
+                .filter(replica -> test.test(replica.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static Position lastOf(ReplicaReport replica) {
+        return replica.outage().furthest().last();
     }
 
     boolean isMajorityRunning() {
@@ -169,10 +213,11 @@ final class SurveyedGroup {
                         .toList());
     }
 
-    /** Says what is unavailable and what recovery needs, if the group has no leader. */
+    /** Says what is unavailable and what recovery needs, if the group has no leader, or one that waits for an operator. */
     Optional<String> trouble() {
-        if (leader != 0) {
-            return Optional.empty();
+        Optional<String> rivalry = rivalry();
+        if (leader != 0 || rivalry.isPresent()) {
+            return rivalry;
         }
         List<Integer> incomplete = entry.holders().stream()
                 .filter(server -> byServer.containsKey(server)

@@ -1,6 +1,7 @@
 package dev.hawser.server.placement;
 
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Gaps;
 import dev.hawser.server.directory.Outage;
 import dev.hawser.server.store.GroupReport;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overdueIndex an index that was committed so long ago that a replica which lacks it is far behind
  * @param outage what an order to force the replica must name
+ * @param gaps what earlier forces have made its log skip
  */
 public record ReplicaReport(
         int group,
         ReplicaStatus status,
         long overdueIndex,
         Outage outage,
+        Gaps gaps,
         @Nullable GroupReport store) {}

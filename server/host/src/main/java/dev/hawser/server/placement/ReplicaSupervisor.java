@@ -34,6 +34,7 @@ final class ReplicaSupervisor {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
+    private static final int SLOW_HOLDERS_PATIENCE_TICKS = 30;
     private static final int RECALLS_AT_ONCE = 16;
     private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
 
@@ -55,6 +56,8 @@ final class ReplicaSupervisor {
     private long publishedAtMicros;
     private long cpuMicrosAtPublishing;
     private long outageId;
+    private long doubtedAtMicros;
+    private int doubtedTerm;
     private int handOvers;
     private int lastLeader;
     private int lastLeadersTerm;
@@ -88,7 +91,7 @@ final class ReplicaSupervisor {
     ReplicaReport report(long overdueIndex) {
         int self = control.self();
         var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce());
-        return new ReplicaReport(group, replica.status(), overdueIndex, outage, service.report());
+        return new ReplicaReport(group, replica.status(), overdueIndex, outage, replica.gaps(), service.report());
     }
 
     boolean reaches(Position position) {
@@ -195,6 +198,11 @@ final class ReplicaSupervisor {
                 }
             });
         }
+        if (replica.defendsUntilDirectoryIsRead()) {
+            reading.run(
+                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
+                    fresh -> replica.noteDirectoryRead());
+        }
         if (status.role() != Role.LEADER || directory == null) {
             if (!stopping) {
                 // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
@@ -211,10 +219,13 @@ final class ReplicaSupervisor {
                     fresh -> step(fresh, status.term()));
             return;
         }
+        if (awaitsHoldersIn(directory)) {
+            return;
+        }
         if (service.awaitsDirectory()) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 // This group and the directory may have lost the same move, of which then only its target knows.
-                if (fresh.layout().unheardGroups().isEmpty() && !isInDoubtBy(fresh)) {
+                if (fresh.layout().unheardGroups().isEmpty() && !isInDoubtBy(fresh) && !awaitsHoldersIn(fresh)) {
                     service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
                 }
             });
@@ -298,15 +309,32 @@ final class ReplicaSupervisor {
         } else if (isInDoubtBy(fresh)) {
             // A forced log that owes its majority to a server that has left must not pass for the best one in a later
             // force.
-            if (isForcedSince(entry, term) && replica.isFollowedAmong(status.voters())) {
+            if (isForcedSince(entry, term)
+                    && replica.isFollowedAmong(status.voters())
+                    && hasWaitedForSlowHolders(term)) {
                 stopAsRival(term);
             }
-        } else if (!hasWantedVoters(status, entry)) {
+        } else if (!awaitsHoldersIn(fresh)) {
+            moveOrSettle(status, entry);
+        }
+    }
+
+    private void moveOrSettle(ReplicaStatus status, GroupEntry entry) {
+        if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
         } else if (mustSettle(status, entry)) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
-            rounds.proveLead(replica, () -> settle(entry, term));
+            rounds.proveLead(replica, () -> settle(entry, status.term()));
         }
+    }
+
+    /** A server that has left may merely have acknowledged first. The wait is well within that for which true replicas hold out. */
+    private boolean hasWaitedForSlowHolders(int term) {
+        if (doubtedTerm != term) {
+            doubtedTerm = term;
+            doubtedAtMicros = loop.nowMicros();
+        }
+        return loop.nowMicros() - doubtedAtMicros >= control.paths().silence().microsOf(SLOW_HOLDERS_PATIENCE_TICKS);
     }
 
     /**
@@ -334,6 +362,12 @@ final class ReplicaSupervisor {
                 || (group != Directory.GROUP
                         && !replica.hasApplied(entry.floor())
                         && !replica.isFollowedAmong(entry.holders()));
+    }
+
+    /** A majority of holders may be on old disks, so a leader that lacks the floor also waits while another holder has it. */
+    private boolean awaitsHoldersIn(Directory directory) {
+        GroupEntry entry = directory.layout().group(group);
+        return group != Directory.GROUP && replica.awaitsHolders(entry.floor(), entry.holders());
     }
 
     /** Tells whether this replica has its log from a forced leader that lacks the floor, and whose server the group has left. */

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.log.Gaps;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 import dev.hawser.server.meters.Meters;
@@ -74,6 +75,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public Gaps gaps() {
+                return replica.gaps();
+            }
+
+            @Override
             public void voteAsFounder() {
                 replica.voteAsFounder();
             }
@@ -99,8 +105,23 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public boolean awaitsHolders(Position floor, List<Integer> holders) {
+                return replica.awaitsHolders(floor, holders);
+            }
+
+            @Override
             public void defend(Position floor) {
                 replica.defend(floor);
+            }
+
+            @Override
+            public boolean defendsUntilDirectoryIsRead() {
+                return replica.defendsUntilDirectoryIsRead();
+            }
+
+            @Override
+            public void noteDirectoryRead() {
+                replica.noteDirectoryRead();
             }
 
             @Override

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
  * started the voters from before the move, while the present ones went on confirming. Its replicas stop when they read the directory.
  *
  * <p>The leader of a rightful force raises the directory's floor to an entry of its own, and a replica that lacks that entry defends
- * nothing. But that leader may need this very replica first, so each forced term is ignored only for a while.
+ * nothing. But that leader may need this very replica first, so each forced term is ignored only for a while. That while begins
+ * when the directory has been read, as until then no forced leader can serve, nor learn that it must stop.
  */
 final class Defence {
     private static final int PATIENCE_TIMEOUTS = 20;
@@ -19,7 +20,8 @@ final class Defence {
     private final Raft raft;
     private final Supplier<CheckpointHeader> applied;
     private int ignoredTerm;
-    private long ignoredSinceMicros;
+    private boolean awaitsDirectory;
+    private long readAtMicros;
 
     Defence(Context context, Raft raft, Supplier<CheckpointHeader> applied) {
         this.context = context;
@@ -40,13 +42,25 @@ final class Defence {
                 && holdsOutAgainst(term);
     }
 
+    boolean awaitsDirectory() {
+        return awaitsDirectory;
+    }
+
+    void noteDirectoryRead() {
+        if (awaitsDirectory) {
+            awaitsDirectory = false;
+            readAtMicros = context.listenedMicros();
+        }
+    }
+
     private boolean holdsOutAgainst(int term) {
         if (term > ignoredTerm) {
             ignoredTerm = term;
-            ignoredSinceMicros = context.listenedMicros();
+            awaitsDirectory = true;
         }
-        return context.listenedMicros() - ignoredSinceMicros
-                < PATIENCE_TIMEOUTS * context.settings.electionTimeoutMicros();
+        return awaitsDirectory
+                || context.listenedMicros() - readAtMicros
+                        < PATIENCE_TIMEOUTS * context.settings.electionTimeoutMicros();
     }
 
     private boolean holdsFloor() {

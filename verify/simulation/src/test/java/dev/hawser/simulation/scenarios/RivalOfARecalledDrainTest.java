@@ -1,26 +1,30 @@
 package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
     private static final String SHARE = "share2";
-    private static final String BUG = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md";
 
     private Scenario story = new Scenario(1, 4, 5);
     private List<SimulatedServer> rivals = List.of();
@@ -127,7 +131,6 @@ class RivalOfARecalledDrainTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet() {
         List<Integer> old = forceAnOldPair();
         addOne();
@@ -145,9 +148,8 @@ class RivalOfARecalledDrainTest {
                 .noneMatch(problem -> problem.startsWith("server %d has stopped".formatted(old.get(2))));
     }
 
-    /** The server that the replica moved to stays up and has every commit, but the forced log passes for the best. */
+    /** The server that the replica moved to stays up and has every commit, but the forced log ends in a later term. */
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet() {
         List<Integer> old = forceAnOldPair();
         long before = addOne();
@@ -160,6 +162,55 @@ class RivalOfARecalledDrainTest {
         third.start();
         story.cluster.server(old.get(1)).start();
         story.passMillis(10_000);
+        assertTheForceIsRefused(old.get(1), heirTo(old).id());
+        story.cluster.server(old.get(1)).cutPower();
+        admin("force-rejoin", Order.forGroup(3));
+        story.passMillis(15_000);
+
+        assertThat(addOne()).isEqualTo(before + 1);
+        rivals = List.of(story.cluster.server(old.get(1)));
+        assertNothingIsLostBy(rivals.get(0)::start);
+    }
+
+    @Test
+    void norDoesItIfTheCommitsAreLeftOnAVoterOfTheForcedLog() {
+        List<Integer> old = forceAnOldPair();
+        long before = addOne();
+        SimulatedServer heir = heirTo(old);
+
+        putBack(heir);
+        rivals.forEach(SimulatedServer::cutPower);
+        heal.run();
+        heir.start();
+        story.cluster.server(old.get(1)).start();
+        story.passMillis(10_000);
+        assertTheForceIsRefused(old.get(1), old.get(2));
+        story.cluster.server(old.get(1)).cutPower();
+        admin("force-rejoin", Order.forGroup(3));
+        story.passMillis(15_000);
+
+        assertThat(addOne()).isEqualTo(before + 1);
+    }
+
+    /** The third replica goes back to its copy too. Most holders then follow the forced log, without any further force. */
+    @Test
+    void aForcedLeaderWaitsWhileTheServerThatTheGroupMovedToHasWhatItLacks() {
+        List<Integer> old = forceAnOldPairThatAHolderLeads();
+        long before = addOne();
+
+        letTheThirdFollow(old);
+        SimulatedServer heir = heirTo(old);
+        heir.cutPower();
+        story.passMillis(5_000);
+        heir.start();
+        story.passMillis(5_000);
+        assertThat(status().groups().get(3).leader()).isEqualTo(old.get(0));
+        assertThat(status().problems()).anyMatch(problem -> problem.startsWith("group 3 has two histories"));
+        old.forEach(id -> story.cluster.server(id).cutPower());
+        SimulatedServer emptied = story.cluster.server(old.get(2));
+        emptied.swapDisk(new SimulatedDisk(new Dice(1)));
+        emptied.start();
+        story.passMillis(10_000);
         admin("force-rejoin", Order.forGroup(3));
         story.passMillis(15_000);
 
@@ -167,21 +218,116 @@ class RivalOfARecalledDrainTest {
     }
 
     @Test
+    void soItDoesIfThatIsOneOfItsFiveVoters() {
+        story = new Scenario(5, 15, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(old.subList(2, 3), old.subList(0, 3));
+        story.passMillis(10_000);
+        addOne();
+
+        heirTo(old).cutPower();
+        SimulatedServer fourth = story.cluster.server(old.get(3));
+        putBack(fourth);
+        fourth.start();
+        story.passMillis(2_000);
+        heal.run();
+        story.passMillis(20_000);
+
+        assertThat(status().problems()).anyMatch(problem -> problem.startsWith("group 3 has two histories"));
+    }
+
+    @Test
+    void itGoesOnOnceThatServerHasBeenEmptied() {
+        List<Integer> old = forceAnOldPairThatAHolderLeads();
+        SimulatedServer heir = heirTo(old);
+        letTheThirdFollow(old);
+
+        heir.cutPower();
+        heir.swapDisk(new SimulatedDisk(new Dice(1)));
+        heir.start();
+        story.passMillis(15_000);
+
+        assertThat(addOne()).isEqualTo(1);
+    }
+
+    @Test
     void aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies() {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
         drain(old.subList(0, 1));
-        SimulatedServer heir = status().groups().get(3).wanted().stream()
-                .filter(id -> !old.contains(id))
-                .map(story.cluster::server)
-                .findFirst()
-                .orElseThrow();
+        SimulatedServer heir = heirTo(old);
         addOne();
         heir.cutPower();
         startAndForce(old.subList(1, 3).stream().map(story.cluster::server).toList(), List.of(3));
         rivals = List.of(heir);
 
         assertNothingIsLostBy(heir::start);
+    }
+
+    @Test
+    void soItDoesIfTheDrainedServerAcknowledgesBeforeASlowHolder() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drain(old.subList(0, 1));
+        SimulatedServer heir = heirTo(old);
+        heir.cutPower();
+        var firstAckMicros = new AtomicLong();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            if (from != old.get(2)
+                    || to.kind() != Mailbox.Kind.RAFT
+                    || to.number() != 3
+                    || !(Envelope.decode(parcel).message() instanceof Message.Ack)) {
+                return true;
+            }
+            long nowMicros = story.cluster.timeline().nowMicros();
+            firstAckMicros.compareAndSet(0, nowMicros);
+            return nowMicros > firstAckMicros.get() + Micros.ofMillis(1_500);
+        });
+
+        startAndForce(old.stream().map(story.cluster::server).toList(), List.of(3));
+        story.passMillis(10_000);
+        rivals = List.of(heir);
+
+        assertNothingIsLostBy(heir::start);
+    }
+
+    private void assertTheForceIsRefused(int forced, int sound) {
+        String reason =
+                "group 3 has two histories: an earlier force has made servers [%d] go on without confirmed commits that servers [%d] have"
+                        .formatted(forced, sound);
+        assertThat(status().problems()).anyMatch(problem -> problem.startsWith(reason));
+        assertThatThrownBy(() -> admin("force-rejoin", Order.forGroup(3))).hasStackTraceContaining(reason);
+    }
+
+    private SimulatedServer heirTo(List<Integer> old) {
+        return status().groups().get(3).wanted().stream()
+                .filter(id -> !old.contains(id))
+                .map(story.cluster::server)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void putBack(SimulatedServer server) {
+        server.cutPower();
+        server.swapDisk(copies.get(server.id() - 1));
+    }
+
+    private void letTheThirdFollow(List<Integer> old) {
+        SimulatedServer third = story.cluster.server(old.get(2));
+        putBack(third);
+        third.start();
+        story.passMillis(2_000);
+        heal.run();
+        story.passMillis(20_000);
+    }
+
+    /** Returns the three old voters. The second has been drained, and is forced with the first. */
+    private List<Integer> forceAnOldPairThatAHolderLeads() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drainAndForce(old.subList(1, 2), old.subList(0, 2));
+        story.passMillis(10_000);
+        return old;
     }
 
     /** Returns the three old voters. The first has been drained, and is forced with the second. */

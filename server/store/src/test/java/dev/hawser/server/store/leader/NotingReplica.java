@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.replication.log.Gaps;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.log.Reach;
 import java.util.List;
@@ -60,7 +61,25 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public Gaps gaps() {
+        return Gaps.NONE;
+    }
+
+    @Override
+    public boolean awaitsHolders(Position floor, List<Integer> holders) {
+        return false;
+    }
+
+    @Override
     public void defend(Position floor) {}
+
+    @Override
+    public boolean defendsUntilDirectoryIsRead() {
+        return false;
+    }
+
+    @Override
+    public void noteDirectoryRead() {}
 
     @Override
     public boolean isOutlived() {
