@@ -8,8 +8,8 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** An element [keeps the digits](a-widened-number-loses-its-scale.md) of any dropped one with the same float. A number that is exactly a float did not count as a rival.
 
-**Fix.** It takes them from the dropped records that have all its floats, and differ from it in the fewest fields. If those disagree, the edit is refused. Only if there are none does the old rule apply.
+**Fix.** It takes them from the dropped records that have all its floats, and differ from it in the fewest fields. If those disagree, the edit is refused, unless one is a float and the other its decimal, as when Java and TypeScript have both stored 2.6. A tester found that the first fix refused that. Only if there are none does the old rule apply.
 
 **Cost.** A few more edits are refused, where two elements are equally close and differ in such digits.
 
-**Test.** `VersionsTest.aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour`, which failed before.
+**Test.** `VersionsTest.aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour`, which failed before, and `butAFloatAndItsOwnDecimalAreNoRivals`, which failed on the first fix.

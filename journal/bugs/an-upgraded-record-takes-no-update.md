@@ -8,8 +8,9 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** 0.2.0 left the old value beside the record's fields. An update now expects that there is no plain value.
 
-**Fix.** A restore of one of that release's backups leaves out a plain value that has other fields beside it. Only an overwritten value can be there.
+**Fix.** In both clients, an update of such an object reads its key, and expects that value. TypeScript no longer shows it as a field.
+A first fix had the restore drop the value. A tester showed that this lost a string which 0.2.0 had put back afterwards, since it wrote nothing if the string was the same. So the restore keeps every byte again.
 
-**Cost.** A program that still read such a key as a string got the overwritten value, and now gets an error.
+**Cost.** Such an update can conflict with a change to another field.
 
-**Test.** `BackupFileTest.aRecordThatTheLastReleasePutOverAPlainValueIsRidOfThatValue`, which failed before.
+**Test.** `VersionsTest.anUpdateMatchesARecordBesideAPlainValue`, and "a record that 0.2.0 has put beside a plain value" in `collections.test.ts`, which failed before.

@@ -1,6 +1,8 @@
 import { expect, expectTypeOf, test } from 'vitest';
 import { Decimal, follow, Instant, Opaque, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
+import { encodeObject } from '../src/values/objects.js';
 import { useCluster } from './support/cluster.js';
+import { putSlot } from './support/scripted-gateway.js';
 
 const cluster = useCluster('plain');
 
@@ -76,6 +78,17 @@ test('a record replaces a plain value, also one that arrives after its snapshot'
   ]);
 
   expect(slots.values(hawser.snapshot())).toEqual([{ box: 'X' }, { box: 'X' }]);
+});
+
+test('a record that 0.2.0 has put beside a plain value is read and updated as a record', async () => {
+  const { hawser, share } = await start('migrated');
+  const slots = share.map<{ box: string }>('slots');
+  const object = Uint8Array.of(...encodeObject('X'), ...encodeObject({ box: 'X' }));
+  await hawser.transact((tx) => tx.writer('migrated').write({ ...putSlot('a', 'X'), kind: 'put', object }));
+
+  await hawser.transact((tx) => slots.update(tx, 'a', { set: { box: 'Y' }, onlyIf: { box: 'X' } }));
+
+  expect(slots.get(hawser.snapshot(), 'a')).toEqual({ box: 'Y' });
 });
 
 test('a record may have a field with the empty name', async () => {

@@ -12,6 +12,7 @@ import {
   encodeObject,
   encodePatch,
   encodeReplacement,
+  leftoverIn,
   PLAIN_FIELD,
   withoutPlainValue,
 } from '../values/objects.js';
@@ -111,8 +112,9 @@ export abstract class SharedCollection {
 
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
     const writer = this.writer(tx);
-    // Expecting no plain value keeps the fields from being merged into one.
-    const fields = encodePatch(onlyIf, withoutPlainValue());
+    // Expecting no plain value keeps the fields from being merged into one. Beside a leftover one, the key is read for that.
+    const leftover = leftoverIn(writer.peek(key)) && leftoverIn(writer.get(key));
+    const fields = encodePatch(onlyIf, leftover ? new Map([[PLAIN_FIELD, leftover]]) : withoutPlainValue());
     const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
     // A nested record has several stored forms, so only a copy that is current can say whether it is the expected one.
     if (matchesOnlyAsRead(Object.values(onlyIf).some(holdsARecord) ? writer.get(key) : writer.peek(key), fields)) {

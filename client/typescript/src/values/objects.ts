@@ -72,6 +72,12 @@ function inOneForm(object: Uint8Array): Uint8Array {
 /** Starts a patch that removes any plain value, or the fields of a guard that expects none. */
 export const withoutPlainValue = (): Fields => new Map([[PLAIN_FIELD, NO_BYTES]]);
 
+/** Returns the plain value that release 0.2.0 left beside the fields of a record that was put over it. */
+export function leftoverIn(object: Uint8Array | undefined): Uint8Array | undefined {
+  const fields = object?.[0] === PLAIN_FIELD.length ? readFields(object) : undefined;
+  return fields && fields.size > 1 ? fields.get(PLAIN_FIELD) : undefined;
+}
+
 /** Returns the patch that makes one object of another. */
 export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {
   const patch = readFields(after);
@@ -84,5 +90,6 @@ export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {
 
 function valueIn(object: Uint8Array): Uint8Array {
   const fields = object[0] === PLAIN_FIELD.length ? readFields(object) : undefined;
-  return fields?.size === 1 ? fields.get(PLAIN_FIELD)! : recordOf(object);
+  if (fields?.size === 1) return fields.get(PLAIN_FIELD)!;
+  return recordOf(fields?.delete(PLAIN_FIELD) ? writeFields(fields) : object);
 }

@@ -6,7 +6,6 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -41,7 +40,6 @@ public final class BackupFile implements Closeable {
     private final Path path;
     private final DataInputStream in;
     private final CRC32C checksum = new CRC32C();
-    private final int format;
     private final Manifest manifest;
     private long objectsRead;
     private int lastShare = -1;
@@ -53,7 +51,7 @@ public final class BackupFile implements Closeable {
         if (Files.size(path) < 2 * Integer.BYTES || in.readInt() != MAGIC) {
             throw new IOException(path + " is not a Hawser backup");
         }
-        format = in.readInt();
+        int format = in.readInt();
         if (format < 1 || format > FORMAT) {
             throw new IOException(
                     "%s has format %d, and this release reads up to format %d".formatted(path, format, FORMAT));
@@ -94,22 +92,7 @@ public final class BackupFile implements Closeable {
             throw damaged("it holds more than its manifest says");
         }
         checkRestorable(block);
-        return format == 1
-                ? new Block(
-                        block.share(),
-                        block.objects().stream()
-                                .map(BackupFile::withoutOverwrittenValue)
-                                .toList())
-                : block;
-    }
-
-    /** The release that wrote format 1 left a plain value beside the fields of a record that was put over it. No update would match that. */
-    private static Change.Put withoutOverwrittenValue(Change.Put put) {
-        if (Fields.find(put.object(), "") == null) {
-            return put;
-        }
-        byte[] others = Fields.merge(put.object(), Fields.of("", Fields.NONE));
-        return others.length == 0 ? put : new Change.Put(put.key(), others);
+        return block;
     }
 
     /** Applies the rules that the restore's commits must keep, so that nobody learns of a breach on the day of the restore. */

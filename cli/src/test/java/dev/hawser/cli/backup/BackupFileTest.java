@@ -1,9 +1,7 @@
 package dev.hawser.cli.backup;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
@@ -12,14 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Files whose checksums are right, and that no cluster could take as they are. */
+/** Files whose checksums are right, and that no cluster would take. */
 class BackupFileTest {
     private final Path file;
 
@@ -41,49 +36,6 @@ class BackupFileTest {
 
         write(block(1, "a", Fields.NONE), block(0, "b", Fields.NONE));
         assertThatThrownBy(() -> BackupFile.verify(file)).hasMessageContaining("out of order");
-    }
-
-    @Test
-    void aRecordThatTheLastReleasePutOverAPlainValueIsRidOfThatValue() throws IOException {
-        byte[] plain = Fields.of("", new byte[] {5, 'x'});
-        byte[] record = Fields.of("box", new byte[] {5, 'y'});
-        writeFormatOne(block(0, "a", Fields.merge(plain, record)), block(0, "b", plain), block(0, "c", Fields.NONE));
-
-        try (BackupFile backup = BackupFile.open(file)) {
-            for (byte[] expected : List.of(record, plain, Fields.NONE)) {
-                assertThat(Objects.requireNonNull(backup.nextBlock())
-                                .objects()
-                                .get(0)
-                                .object())
-                        .isEqualTo(expected);
-            }
-        }
-    }
-
-    private void writeFormatOne(Block... blocks) throws IOException {
-        List<ByteWriter> records = new ArrayList<>();
-        records.add(new ByteWriter()
-                .writeLong(1)
-                .writeVarint(1)
-                .writeVarint(0)
-                .writeStrings(List.of("yard"))
-                .writeVarint(blocks.length));
-        for (Block block : blocks) {
-            var record = new ByteWriter();
-            block.write(record);
-            records.add(record);
-        }
-        var checksum = new CRC32C();
-        try (var out = new DataOutputStream(Files.newOutputStream(file))) {
-            out.writeBytes("HWBK");
-            out.writeInt(1);
-            for (ByteWriter record : records) {
-                checksum.update(record.toArray());
-                out.writeInt(record.size());
-                out.writeInt((int) checksum.getValue());
-                out.write(record.toArray());
-            }
-        }
     }
 
     private static Block block(int share, String key, byte[] object) {

@@ -62,6 +62,10 @@ interface ContainerCodec extends Codec {
             }
         }
         Set<byte[]> closest = forms.size() > 1 ? formsAsClosest(element, item, dropped) : Set.of();
+        // Java's 2.6f and TypeScript's 2.6 mean the same.
+        if (closest.size() > 1 && closest.stream().noneMatch(form -> ScalarCodec.hasLongDoubles(changes(fresh, form)))) {
+            closest.remove(fresh);
+        }
         Optional<byte[]> chosen = closest.isEmpty()
                 ? forms.stream()
                         .filter(form -> forms.stream().allMatch(other -> keepsAllOf(other, form, fresh)))
@@ -81,8 +85,7 @@ interface ContainerCodec extends Codec {
                     && element.mayBeRebuiltFrom(item, old)
                     && !element.hides(ScalarCodec.withZerosForDoubles(old))) {
                 byte[] form = element.encodeOver(item, old);
-                Slice changes = Slice.of(Tag.RECORD.with(FieldCursor.difference(
-                        Values.copy(Tag.RECORD.payload(old)), Values.copy(Tag.RECORD.payload(Slice.of(form))))));
+                Slice changes = changes(Values.copy(old), form);
                 if (Values.same(changes, ScalarCodec.withZerosForDoubles(changes))) {
                     formsByDistance
                             .computeIfAbsent(
@@ -95,6 +98,12 @@ interface ContainerCodec extends Codec {
         return formsByDistance.isEmpty()
                 ? Set.of()
                 : formsByDistance.firstEntry().getValue();
+    }
+
+    /** Returns the fields in which one record differs from another, as a record. */
+    private static Slice changes(byte[] before, byte[] after) {
+        return Slice.of(Tag.RECORD.with(FieldCursor.difference(
+                Values.copy(Tag.RECORD.payload(Slice.of(before))), Values.copy(Tag.RECORD.payload(Slice.of(after))))));
     }
 
     /** Returns whether a form of an element differs from the fresh one wherever another does, and in the same way. */

@@ -92,6 +92,15 @@ record ScalarCodec(
         return withZerosFor(Tag.FLOAT::marks, value);
     }
 
+    /** Returns whether a stored value has a double with more digits than the nearest float is printed with. */
+    static boolean hasLongDoubles(Slice value) {
+        return !Values.same(value, withZerosFor(part -> Tag.FLOAT.marks(part) && isLong(Values.toDouble(part)), value));
+    }
+
+    private static boolean isLong(double number) {
+        return Double.parseDouble(Float.toString((float) number)) != number;
+    }
+
     private static Slice withZerosFor(Predicate<Slice> isReplaced, Slice value) {
         for (Tag tag : List.of(Tag.LIST, Tag.SET, Tag.MAP, Tag.RECORD)) {
             if (tag.marks(value)) {

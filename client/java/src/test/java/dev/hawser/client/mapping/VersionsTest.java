@@ -928,6 +928,32 @@ class VersionsTest {
                 new ExactLoad(List.of(new Exact("a", "in", 51.5), new Exact("a", "in", 51.500001))), Load.class, lift));
     }
 
+    /** TypeScript has stored the one, and Java the other. */
+    @Test
+    void butAFloatAndItsOwnDecimalAreNoRivals() {
+        record Exact(String id, double height) {}
+        record ExactLoad(List<Exact> boxes) {}
+        record Box(String id, float height) {}
+        record Load(List<Box> boxes) {}
+        var stored = new ExactLoad(List.of(new Exact("a", 2.6), new Exact("b", 2.6f)));
+
+        assertThat(edited(stored, Load.class, load -> new Load(List.of(new Box("c", 2.6f)))))
+                .isEqualTo(new ExactLoad(List.of(new Exact("c", 2.6))));
+    }
+
+    /** Release 0.2.0 left that value there when it put the record. */
+    @Test
+    void anUpdateMatchesARecordBesideAPlainValue() {
+        ObjectMapper<NewStop> mapper = ObjectMapper.of(NewStop.class);
+        byte[] stored = Fields.merge(ObjectMapper.of(String.class).encode("Oslo"), mapper.encode(new NewStop("Oslo", 1)));
+        ShareWriter stops = shareWith(stored);
+
+        mapper.update(stops, KEY, Update.set("berth", 2).onlyIf("berth", 1));
+
+        assertThat(stops.toPart(1).guards()).isNotEmpty().allMatch(guard -> guard.holdsFor(stored));
+        assertThat(mapper.get(stops, KEY)).isEqualTo(new NewStop("Oslo", 2));
+    }
+
     @Test
     void rebuiltElementsMayShareTheValueOfAFloat() {
         record Exact(String state, double tons, double height) {}
