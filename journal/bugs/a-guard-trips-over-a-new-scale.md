@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 
 **Cause.** A leader compares bytes. A guard on a value with several forms must therefore read its key, but only one on a built record did.
 
-**Fix.** Any record in a guard makes it read its key, and in Java any float does.
+**Fix.** Any record in a guard makes it read its key, and in Java any float or decimal does.
 
 *What is left.* A whole number has other forms too, once a newer program has widened it to `BigDecimal` and stores 5.00. An old program's guard for 5 holds if its copy shows that, and fails if it does not yet. Reading the key for every guard on a number would cure it, and would end the promise that such guards cause no conflicts. A leader that compares numbers by their value would too, but servers treat values as opaque. Neither was built.
 

@@ -8,11 +8,11 @@ Reports: none. Harm: lost data. State: partly fixed.
 
 **Cause.** Each list and set was checked alone. TypeScript also counted any added record that had the field as the dropped one's successor.
 
-**Fix.** Java checks all the lists and sets of an edit together, by the type of their elements (`MovedElements`). In TypeScript, a record that was read counts only for an element that it was read from, or lately written as.
+**Fix.** Java checks all the nested records of an edit together, by their type (`MovedElements`). A tester showed that the first form, which knew only lists and sets, still lost the fields on the way to or from a field or a map (`orInAFieldOrAMap`). In TypeScript, a record that was read counts only for an element that it was read from, or lately written as.
 
 *What is left, and why it has no fix.* TypeScript has no types when it runs. A program that drops `{id, owner}` from one array and adds `{id}` to another may have forgotten the owner, or may keep a list of another type, such as a log. The two calls are the same, so refusing the first would refuse the second, in a program that knows all the fields.
 
-**Cost.** An old Java program needs two puts to drop such an element from one list and add an unrelated one to another. Its edits of objects with unknown parts decode them twice more. TypeScript hashes each record that it decodes. It also throws if a program saves an element that somebody else has changed since it was read, beside a built one that lacks one of its fields. Naming that field with `null` avoids it.
+**Cost.** An old Java program needs two puts to drop such a record from one place and add an unrelated one of its type in another. Its edits of objects with unknown parts decode them twice more. TypeScript hashes each record that it decodes. It also throws if a program saves an element that somebody else has changed since it was read, beside a built one that lacks one of its fields. Naming that field with `null` avoids it.
 
 **Test.** `VersionsTest.soIsRebuildingAnElementInAnotherList`, and "nor does an element that was read elsewhere" in `edits.test.ts`, failed before. The two after it failed on the first form of the fix, which a tester broke: it kept whole objects in memory, and refused the second save of a working copy. The next is expected to fail.
 

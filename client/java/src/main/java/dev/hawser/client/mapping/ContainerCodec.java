@@ -63,7 +63,8 @@ interface ContainerCodec extends Codec {
         }
         Set<byte[]> closest = forms.size() > 1 ? formsAsClosest(element, item, dropped) : Set.of();
         // Java's 2.6f and TypeScript's 2.6 mean the same.
-        if (closest.size() > 1 && closest.stream().noneMatch(form -> ScalarCodec.hasLongDoubles(changes(fresh, form)))) {
+        if (closest.size() > 1
+                && closest.stream().noneMatch(form -> ScalarCodec.hasLongDoubles(changes(fresh, form)))) {
             closest.remove(fresh);
         }
         Optional<byte[]> chosen = closest.isEmpty()
@@ -114,7 +115,7 @@ interface ContainerCodec extends Codec {
         return IntStream.range(0, fresh.length).allMatch(i -> other[i] == fresh[i] || other[i] == form[i]);
     }
 
-    static boolean hidesOnlyDigits(Codec element, Slice stored) {
+    private static boolean hidesOnlyDigits(Codec element, Slice stored) {
         return element.hides(stored) && !element.hides(ScalarCodec.withZerosForDoubles(stored));
     }
 

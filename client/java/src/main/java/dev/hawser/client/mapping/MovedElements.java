@@ -10,23 +10,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices an edit that drops a record with unknown fields from one nested list or set, and adds a built one of its type to another. If that
- * is a changed copy, the fields would be lost. Each list and set checks the same within itself.
+ * Notices an edit that drops a nested record with unknown fields, and adds a built one of its type in another place. If that is a changed
+ * copy, the fields would be lost. Each list and set has a stricter check of its own.
  */
 final class MovedElements {
     private record Element(FieldsCodec codec, Object value) {
-        byte[] encoded() {
-            return codec.encode(value);
+        ByteBuffer encoded() {
+            return ByteBuffer.wrap(codec.encode(value));
         }
 
-        boolean hasUnknownParts() {
-            Slice stored = Slice.of(encoded());
-            return codec.hides(stored) && !ContainerCodec.hidesOnlyDigits(codec, stored);
+        /** Returns whether it was read from fields that its own class lacks. */
+        boolean hasUnknownFields() {
+            byte[] stored = ReadRecords.hiddenFrom(value);
+            return stored != null && codec.recordFor(value).lacksAnyOf(Slice.of(stored));
         }
     }
 
@@ -39,9 +38,11 @@ final class MovedElements {
             RecordCodec record, Map<String, @Nullable Object> values, byte[] before, byte[] after) {
         var given = new MovedElements();
         record.components().forEach(component -> given.note(component.codec(), values.get(component.name())));
-        given.elements.removeIf(element -> ReadRecords.wasRead(element.value));
+        if (given.elements.stream().allMatch(element -> ReadRecords.wasRead(element.value))) {
+            return null;
+        }
         try {
-            return given.elements.isEmpty() ? null : given.judge(elementsIn(record, before), elementsIn(record, after));
+            return given.judge(elementsIn(record, before), elementsIn(record, after));
         } catch (MalformedException | MappingException unreadable) {
             // Writing over a value that cannot be read is the only way to repair it.
             return null;
@@ -58,36 +59,40 @@ final class MovedElements {
     }
 
     private @Nullable String judge(List<Element> before, List<Element> after) {
-        Map<ByteBuffer, Integer> gain = new HashMap<>();
-        before.forEach(element -> gain.merge(ByteBuffer.wrap(element.encoded()), -1, Integer::sum));
-        after.forEach(element -> gain.merge(ByteBuffer.wrap(element.encoded()), 1, Integer::sum));
-        Set<Class<?>> added = elements.stream()
-                .filter(element -> gain.getOrDefault(ByteBuffer.wrap(element.encoded()), 0) > 0)
-                .map(element -> element.value.getClass())
-                .collect(Collectors.toSet());
-        // One with an equals of its own may have been changed where it is, and has then kept its unknown parts.
-        Set<Object> edited = after.stream()
-                .filter(element ->
-                        gain.getOrDefault(ByteBuffer.wrap(element.encoded()), 0) > 0 && element.hasUnknownParts())
-                .map(Element::value)
-                .collect(Collectors.toSet());
-        for (Element old : before) {
-            if (added.contains(old.value.getClass())
-                    && gain.getOrDefault(ByteBuffer.wrap(old.encoded()), 0) < 0
-                    && old.hasUnknownParts()
-                    && !edited.contains(old.value)) {
-                return "This edit drops a " + old.value.getClass().getSimpleName()
-                        + " with fields that this version does not know from a nested list or set, and adds one that was "
-                        + "built to another. If that is a changed copy, it would lose those fields: move the very record "
-                        + "that was read. If it is another thing, remove and add in two puts.";
-            }
+        // Records that were read bring their own fields, so only those that built ones have kept make up for a loss.
+        List<Element> read = elements.stream()
+                .filter(element -> ReadRecords.wasRead(element.value))
+                .toList();
+        Map<Class<?>, Integer> lost = new HashMap<>();
+        for (Element dropped : without(before, read)) {
+            lost.merge(dropped.value.getClass(), dropped.hasUnknownFields() ? 1 : 0, Integer::sum);
         }
-        return null;
+        List<Element> built = without(after, read);
+        built.forEach(
+                element -> lost.merge(element.value.getClass(), element.hasUnknownFields() ? -1 : 0, Integer::sum));
+        return without(built, before).stream()
+                .filter(added -> !added.hasUnknownFields() && lost.getOrDefault(added.value.getClass(), 0) > 0)
+                .findFirst()
+                .map(added ->
+                        "This edit drops a nested " + added.value.getClass().getSimpleName()
+                                + " with fields that this version does not know, and adds one that was built in another place. "
+                                + "If that is a changed copy, it would lose those fields: move the very record that was read. "
+                                + "If it is another thing, remove and add in two puts.")
+                .orElse(null);
+    }
+
+    /** Takes one out of the first for each of the second that is encoded alike. */
+    private static List<Element> without(List<Element> all, List<Element> some) {
+        Map<ByteBuffer, Integer> counts = new HashMap<>();
+        some.forEach(element -> counts.merge(element.encoded(), 1, Integer::sum));
+        return all.stream()
+                .filter(element -> counts.merge(element.encoded(), -1, Integer::sum) < 0)
+                .toList();
     }
 
     private static List<Element> elementsIn(RecordCodec record, byte[] fields) {
         var found = new MovedElements();
-        found.note(record, record.decodeFields(Slice.of(fields)));
+        found.noteFields(record, record.decodeFields(Slice.of(fields)));
         return found.elements;
     }
 
@@ -95,24 +100,22 @@ final class MovedElements {
         if (codec instanceof OptionalCodec optional && value instanceof Optional<?> content) {
             note(optional.content(), content.orElse(null));
         } else if (codec instanceof ListCodec list && value instanceof Collection<?> items) {
-            items.forEach(item -> noteElement(list.element(), item));
+            items.forEach(item -> note(list.element(), item));
         } else if (codec instanceof SetCodec set && value instanceof Collection<?> items) {
-            items.forEach(item -> noteElement(set.element(), item));
+            items.forEach(item -> note(set.element(), item));
         } else if (codec instanceof MapCodec map && value instanceof Map<?, ?> entries) {
             entries.values().forEach(item -> note(map.values(), item));
         } else if (codec instanceof FieldsCodec fields && value != null) {
-            for (Component component : fields.recordFor(value).components()) {
-                note(component.codec(), component.property().in(value));
+            if (!fields.recordFor(value).isSingleton()) {
+                elements.add(new Element(fields, value));
             }
+            noteFields(fields.recordFor(value), value);
         }
     }
 
-    private void noteElement(Codec codec, @Nullable Object item) {
-        if (codec instanceof FieldsCodec fields
-                && item != null
-                && !fields.recordFor(item).isSingleton()) {
-            elements.add(new Element(fields, item));
-        }
-        note(codec, item);
+    private void noteFields(RecordCodec record, Object value) {
+        record.components()
+                .forEach(component ->
+                        note(component.codec(), component.property().in(value)));
     }
 }

@@ -838,6 +838,15 @@ class VersionsTest {
         assertThat(boxes.hasRead(KEY)).isTrue();
     }
 
+    @Test
+    void andOneOnADecimal() {
+        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
+
+        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("fee", new BigDecimal("7")));
+
+        assertThat(bills.hasRead(KEY)).isTrue();
+    }
+
     /** The newer program stores a fee of 5.00 after the snapshot. The old one would read that as 5, so its guard must not fail. */
     @Test
     @ExpectedToFail(value = "journal/bugs/a-guard-trips-over-a-new-scale.md", withExceptions = AssertionError.class)
@@ -910,6 +919,27 @@ class VersionsTest {
     }
 
     @Test
+    void orInAFieldOrAMap() {
+        record Plan(List<NewStop> ahead, Optional<NewStop> now, Map<String, NewStop> done) {}
+        record OldPlan(List<OldStop> ahead, Optional<OldStop> now, Map<String, OldStop> done) {}
+        var hull = new NewStop("Hull", 1);
+        var listed = new Plan(List.of(hull), Optional.empty(), Map.of());
+        var current = new Plan(List.of(), Optional.of(hull), Map.of());
+        var toField = new OldPlan(List.of(), Optional.of(new OldStop("Hull")), Map.of());
+        var toMap = new OldPlan(List.of(), Optional.empty(), Map.of("May", new OldStop("Hull")));
+
+        assertRefused(() -> edited(listed, OldPlan.class, read -> toField));
+        assertRefused(() -> edited(listed, OldPlan.class, read -> toMap));
+        assertRefused(() -> edited(current, OldPlan.class, read -> toMap));
+        assertThat(edited(
+                        current,
+                        OldPlan.class,
+                        read -> new OldPlan(List.of(new OldStop("Oslo")), Optional.of(new OldStop("Kiel")), Map.of())))
+                .as("an edit in place beside a new element")
+                .isEqualTo(new Plan(List.of(new NewStop("Oslo", 0)), Optional.of(new NewStop("Kiel", 1)), Map.of()));
+    }
+
+    @Test
     void aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour() {
         record Exact(String id, String state, double latitude) {}
         record ExactLoad(List<Exact> boxes) {}
@@ -945,7 +975,8 @@ class VersionsTest {
     @Test
     void anUpdateMatchesARecordBesideAPlainValue() {
         ObjectMapper<NewStop> mapper = ObjectMapper.of(NewStop.class);
-        byte[] stored = Fields.merge(ObjectMapper.of(String.class).encode("Oslo"), mapper.encode(new NewStop("Oslo", 1)));
+        byte[] stored =
+                Fields.merge(ObjectMapper.of(String.class).encode("Oslo"), mapper.encode(new NewStop("Oslo", 1)));
         ShareWriter stops = shareWith(stored);
 
         mapper.update(stops, KEY, Update.set("berth", 2).onlyIf("berth", 1));
