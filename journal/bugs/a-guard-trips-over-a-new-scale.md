@@ -17,3 +17,5 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 **Test.** `VersionsTest.andOneOnARecordOrAListOfRecordsThatWasRead`, `andOneOnAFloat`, and "so does a guard on a nested record that was read" in `stale-copies.test.ts`, failed before. `aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow` is expected to fail.
 
 **For users.** An old program's guard on a number can fail wrongly if a newer one, which has widened the field to `BigDecimal`, has just stored that same number as a decimal, such as 5.00 for 5.
+
+**Review.** A tester ran the first cases again on real processes, with a link of 15 ms. In both clients all 240 true guards on nested records committed, and all 80 false ones failed. All 60 guards on floats committed. A guard on a `BigDecimal` failed 20 of 20 times just after the whole number had been stored, and none since decimals read their key. The cost shows in plain programs: beside eight blind writers of another field, a Java guard on a float ran twice each time, and those writers fell from about 950 to about 300 commits a second. The argument for what is left does not show that no fix is possible. After a guard on a number has failed, nothing is written, so the client could wait for its copy to catch up, and run the body again if the guard then holds as read. That would leave true guards blind. It has not been tried.

@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** None.
 
 **Test.** The story of the commands in `CommandsTest` deletes such a share, and failed before.
+
+**Review.** A tester ran the first case again with a real server. `@@x`, `@berths` beside a file of that name, `-- @@y` and `x@` each deleted just the share that was named. Other commands were not run with such names.

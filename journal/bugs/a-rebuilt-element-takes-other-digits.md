@@ -13,3 +13,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Cost.** A few more edits are refused, where two elements are equally close and differ in such digits.
 
 **Test.** `VersionsTest.aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour`, which failed before, and `butAFloatAndItsOwnDecimalAreNoRivals`, which failed on the first fix.
+
+**Review.** A tester ran the first cases again on real processes, and each element kept its own digits, also 51.3 beside 51.300001, which used to be refused. The two edits that the first fix refused, where both languages had stored 2.6, now commit. Rebuilding all of 400 such elements took 0.3 to 0.8 s, about as before. By reading, if an edit swaps the ids of two elements whose floats are equal, each takes the other's further digits.

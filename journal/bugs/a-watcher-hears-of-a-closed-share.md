@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** "the snapshot from before a deletion lacks a share that another watcher has just closed" in `deleted-share.test.ts`, which failed before.
+
+**Review.** A tester ran the first case again with a real server. None of 120 later calls had the closed share. Reading the change showed nothing more.

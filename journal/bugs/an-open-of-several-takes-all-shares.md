@@ -15,3 +15,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Test.** `SharesAsideTest.theyAlsoStayIfThatOpenStillWaitsForOneOfThem`, and "nor does one that has brought a share" in `lost-group.test.ts`, which failed before.
 
 **Review.** A tester reran both cases that had shown it, once each with real Java and Node processes and servers. The lost share now stayed in the view. An open of the healthy share alone, during the failing call or after it, returned within 0.1 s, and all shares were usable when the group was back. Nothing was found.
+
+**Review.** A tester killed the server of a share that real Java and TypeScript processes held. Both first cases now keep the share. While such an open waited, processes opened the healthy share alone, with another or with one that does not exist, closed the lost share, and closed their last healthy one. No view stood still that had a healthy share which the application held. Opens of healthy shares took under 0.1 s, and calls on the lost one were refused at once. All 13 processes went on when the group came back. A change of gateway during such an open was not tried.

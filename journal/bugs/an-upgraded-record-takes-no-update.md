@@ -14,3 +14,5 @@ A first fix had the restore drop the value. A tester showed that this lost a str
 **Cost.** Such an update can conflict with a change to another field.
 
 **Test.** `VersionsTest.anUpdateMatchesARecordBesideAPlainValue`, and "a record that 0.2.0 has put beside a plain value" in `collections.test.ts`, which failed before.
+
+**Review.** A tester upgraded from the real 0.2.0, and so found the loss in the first fix. With the present one, all updates of such a record committed in Java, and the string that had been put back was there. The TypeScript half was only read.

@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None.
 
 **Test.** None, as only the steps were wrong. With all eight stores as seeds the tester's restore had equal data, and filled the servers evenly.
+
+**Review.** A tester followed the new steps from the real 0.2.0, for a cluster that had grown to eight stores and 16 groups, and for one with a replaced founder. That release's `status` shows the numbers to note. Both were restored with equal data, and the eight servers were 41 to 44% full. Zones were not tried.
