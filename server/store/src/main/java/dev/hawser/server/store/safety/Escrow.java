@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -8,13 +7,8 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.store.claims.Stakes;
-import dev.hawser.server.store.claims.Stakes.Stake;
 import dev.hawser.server.store.log.Obstacle;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Escrow {
     private final int share;
     private final Key key;
-    private final List<Stake> prepared = new ArrayList<>();
-    private long lowest;
-    private long highest;
+    private final CounterStakes prepared;
+    private final long lowest;
+    private final long highest;
 
     /** What the counter may be after those of the newcomer's writes that have been followed. */
     private long ownLowest;
@@ -38,19 +32,10 @@ final class Escrow {
     Escrow(GroupState state, int share, Key key) {
         this.share = share;
         this.key = key;
-        Set<Prepared> holders = new LinkedHashSet<>();
-        state.undecided
-                .marks()
-                .forEachOverlapping(new Claim(share, key, Claim.Mode.COMMUTE), held -> holders.add(held.holder()));
-        for (Prepared holder : holders) {
-            prepared.add(holder.stakes().in(share, key));
-        }
-        lowest = Counter.valueOf(state.share(share).objectAt(key));
-        highest = lowest;
-        for (Stake stake : prepared) {
-            lowest = plus(lowest, fall(stake.delta()));
-            highest = plus(highest, rise(stake.delta()));
-        }
+        prepared = state.undecided.stakesIn(share, key);
+        long value = Counter.valueOf(state.share(share).objectAt(key));
+        lowest = plus(value, prepared.fall());
+        highest = plus(value, prepared.rise());
         ownLowest = lowest;
         ownHighest = highest;
     }
@@ -86,36 +71,13 @@ final class Escrow {
 
     /** Tells whether a newcomer's adds leave the bounds of all the prepared attempts safe. */
     boolean admits(Stakes newcomer) {
-        if (prepared.isEmpty()) {
+        if (!prepared.hasBounds()) {
             return true;
         }
         BigInteger delta = newcomer.in(share, key).delta();
-        for (Stake stake : prepared) {
-            Guard.Between bounds = stake.bounds();
-            if (bounds != null && !holdsBeside(bounds, stake.delta(), delta)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Bounds concern the value before their own attempt's add, so that add is taken out again. */
-    private boolean holdsBeside(Guard.Between bounds, BigInteger heldDelta, BigInteger newDelta) {
-        long low = plus(lowest, fall(newDelta));
-        long high = plus(highest, rise(newDelta));
-        if (low == Long.MIN_VALUE || high == Long.MAX_VALUE) {
-            return false;
-        }
-        return bounds.min() <= plus(low, fall(heldDelta).negate())
-                && plus(high, rise(heldDelta).negate()) <= bounds.max();
-    }
-
-    private static BigInteger fall(BigInteger delta) {
-        return delta.min(BigInteger.ZERO);
-    }
-
-    private static BigInteger rise(BigInteger delta) {
-        return delta.max(BigInteger.ZERO);
+        long low = plus(lowest, delta.min(BigInteger.ZERO));
+        long high = plus(highest, delta.max(BigInteger.ZERO));
+        return low != Long.MIN_VALUE && high != Long.MAX_VALUE && prepared.allow(low, high);
     }
 
     /** Adds, stopping at the ends of the range. */

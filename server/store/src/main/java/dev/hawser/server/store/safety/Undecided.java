@@ -2,7 +2,9 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.store.claims.ClaimTable;
@@ -12,15 +14,25 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that a group has prepared and not yet decided, and their marks. */
 public final class Undecided {
+    private static final Comparator<Place> BY_PLACE =
+            Comparator.comparingInt(Place::share).thenComparing(Place::key);
+
     /** By id and number alone, as at most one attempt of that name is ever prepared in a group. */
     private final Map<AttemptId, Prepared> attempts = new LinkedHashMap<>();
 
     private final ClaimTable<Prepared> marks = new ClaimTable<>(Comparator.comparing(Prepared::id));
+
+    /** It is a tree, because a writer could choose keys that all hash alike. */
+    private final Map<Place, CounterStakes> counters = new TreeMap<>(BY_PLACE);
+
+    private record Place(int share, Key key) {}
 
     public @Nullable Prepared get(AttemptId id) {
         Prepared prepared = namesakeOf(id);
@@ -48,6 +60,25 @@ public final class Undecided {
     void add(Prepared prepared) {
         invariant(attempts.put(nameOf(prepared.id()), prepared) == null, "%s is prepared twice", prepared.id());
         marks.add(prepared.claims(), prepared);
+        for (Place place : countersOf(prepared)) {
+            counters.computeIfAbsent(place, unused -> new CounterStakes())
+                    .add(prepared.stakes().in(place.share, place.key));
+        }
+    }
+
+    CounterStakes stakesIn(int share, Key key) {
+        CounterStakes stakes = counters.get(new Place(share, key));
+        return stakes != null ? stakes : new CounterStakes();
+    }
+
+    private static Set<Place> countersOf(Prepared prepared) {
+        Set<Place> places = new TreeSet<>(BY_PLACE);
+        for (Claim claim : prepared.claims()) {
+            if (claim.mode() == Claim.Mode.COMMUTE && claim.span() instanceof Key key) {
+                places.add(new Place(claim.share(), key));
+            }
+        }
+        return places;
     }
 
     @Nullable
@@ -56,6 +87,13 @@ public final class Undecided {
         if (prepared != null) {
             attempts.remove(nameOf(id));
             marks.remove(prepared.claims(), prepared);
+            for (Place place : countersOf(prepared)) {
+                CounterStakes stakes = stakesIn(place.share, place.key);
+                stakes.remove(prepared.stakes().in(place.share, place.key));
+                if (stakes.isEmpty()) {
+                    counters.remove(place);
+                }
+            }
         }
         return prepared;
     }

@@ -151,7 +151,6 @@ public final class Validator {
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
         ShareObjects share = state.share(part.share());
-        // Each counter's prepared attempts are looked through once, however many items name it.
         Map<Key, Escrow> escrows = new TreeMap<>();
         Function<Key, Escrow> newEscrow = key -> new Escrow(state, part.share(), key);
         for (Guard guard : part.guards()) {

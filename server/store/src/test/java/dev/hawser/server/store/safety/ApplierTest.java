@@ -4,6 +4,7 @@ import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -24,6 +25,7 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,6 +87,24 @@ class ApplierTest {
         assertThat(group.commit(overwritesItsRead))
                 .isInstanceOfSatisfying(
                         Vote.Committed.class, vote -> assertThat(vote.time()).isGreaterThan(1_000));
+    }
+
+    @Test
+    void anAddDoesNotWalkThroughThousandsThatArePrepared() {
+        for (int i = 0; i < 3_000; i++) {
+            group.prepare(group.attempt(new Change.Add(A, 1)));
+        }
+
+        assertThat(garbageOfPreparing(new Change.Add(A, 1))).isLessThan(garbageOfPreparing(put(B)) + 300_000);
+    }
+
+    /** Unlike the time that it takes, this does not depend on the machine. */
+    private long garbageOfPreparing(Change change) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Attempt attempt = group.attempt(change);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        group.prepare(attempt);
+        return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
     @Test
