@@ -138,7 +138,12 @@ public final class ByteReader {
     public <T> List<T> readListToPassOn(Function<ByteReader, T> readItem) {
         int start = position;
         List<T> items = readList(readItem);
-        return new DecodedList<>(items, new Slice(array, start, position - start));
+        int length = position - start;
+        // Whoever holds the list has room for its own size, and not for a packet that is mostly something else.
+        Slice encoded = length < array.length / 2
+                ? Slice.of(Arrays.copyOfRange(array, start, position))
+                : new Slice(array, start, length);
+        return new DecodedList<>(items, encoded);
     }
 
     public void skip(int length) {

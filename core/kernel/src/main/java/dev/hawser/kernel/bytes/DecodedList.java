@@ -7,7 +7,7 @@ import java.util.RandomAccess;
 
 /**
  * A list that remembers the bytes that it was read from, so that writing it again is one copy. It never changes. It keeps
- * the whole of its message alive, so whoever holds it for long makes a plain copy.
+ * up to twice those bytes alive, so whoever holds it for long makes a plain copy.
  */
 final class DecodedList<T> extends AbstractList<T> implements RandomAccess {
     private final List<T> items;

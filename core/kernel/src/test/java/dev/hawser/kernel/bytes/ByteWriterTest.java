@@ -35,4 +35,16 @@ class ByteWriterTest {
         assertThat(numbers).isEqualTo(List.of(5, 6));
         assertThat(new ByteWriter().writeInts(numbers).toArray()).containsExactly(2, 5, 6);
     }
+
+    @Test
+    void aSmallListThatIsPassedOnDoesNotKeepALargePacketAlive() {
+        byte[] packet = new ByteWriter()
+                .writeInts(List.of(5, 6))
+                .writeBytes(new byte[1_000])
+                .toArray();
+
+        var numbers = (DecodedList<Integer>) new ByteReader(packet).readListToPassOn(ByteReader::readInt);
+
+        assertThat(numbers.encoded().array()).containsExactly(2, 5, 6);
+    }
 }

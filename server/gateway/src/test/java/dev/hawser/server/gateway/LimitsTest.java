@@ -72,13 +72,7 @@ class LimitsTest {
 
     @Test
     void messagesThatWalkThroughManySharesAreTakenAFewAtATime() {
-        List<Integer> ids = IntStream.range(0, 2_000)
-                .mapToObj(i -> scene.catalog.add("share " + i, 1).id())
-                .toList();
-        var wide = new ScriptedProcess(scene);
-        wide.stopProbing();
-        wide.appliesFrames = false;
-        wide.say(new ToGateway.Hello(ToGateway.VERSION, 0, "", Scene.START, ids));
+        ScriptedProcess wide = wideProcess("", manyShares());
 
         wide.say(LongStream.rangeClosed(1, 2_000).mapToObj(ToGateway.Probe::new).toArray(ToGateway[]::new));
         List<ToProcess.Pulse> pulses = new ArrayList<>(wide.take(ToProcess.Pulse.class));
@@ -90,6 +84,95 @@ class LimitsTest {
                 .hasSize(2_000)
                 .isSorted();
         assertThat(wide.isRead()).isTrue();
+    }
+
+    @Test
+    void packetsThatWaitThroughARestAreLimitedForTheIdentity() {
+        scene.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
+        scene.identities.put("reader", new Identity("reader", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        List<Integer> ids = manyShares();
+        List<ScriptedProcess> readers =
+                IntStream.range(0, 3).mapToObj(i -> wideProcess("reader", ids)).toList();
+
+        readers.forEach(reader -> reader.say(probesAndThen(1_000, padding(1 << 20))));
+
+        assertThat(readers).extracting(ScriptedProcess::isClosed).containsExactly(false, true, true);
+        assertThat(readers.get(1).goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+
+        scene.runMillis(1_000);
+        readers.get(0).say(probesAndThen(1_000, padding(1 << 20)));
+        assertThat(readers.get(0).isClosed()).as("after its first packet was taken").isFalse();
+
+        readers.get(0).disconnect();
+        ScriptedProcess next = wideProcess("reader", ids);
+        next.say(probesAndThen(1_000, padding(1 << 20)));
+        assertThat(next.isClosed()).as("after the session with the room has gone").isFalse();
+    }
+
+    @Test
+    void aBulkLoadKeepsItsSessionThoughItsPacketHasNoRoomToWait() {
+        scene.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
+        ScriptedProcess loader = wideProcess("", manyShares());
+
+        for (int packet = 1; packet <= 4; packet++) {
+            // The rest begins at about the 400th probe.
+            loader.say(probesAndThen(500, padding(3 << 20)));
+            assertThat(loader.isRead()).isFalse();
+            scene.runMillis(500);
+        }
+
+        assertThat(loader.isClosed()).isFalse();
+        assertThat(loader.take(ToProcess.Pulse.class))
+                .filteredOn(pulse -> pulse.probe() > 0)
+                .hasSize(2_000);
+    }
+
+    private List<Integer> manyShares() {
+        return IntStream.range(0, 2_000)
+                .mapToObj(i -> scene.catalog.add("share " + i, 1).id())
+                .toList();
+    }
+
+    private ScriptedProcess wideProcess(String token, List<Integer> ids) {
+        var wide = new ScriptedProcess(scene);
+        wide.stopProbing();
+        wide.appliesFrames = false;
+        wide.say(new ToGateway.Hello(ToGateway.VERSION, 0, token, Scene.START, ids));
+        return wide;
+    }
+
+    private static ToGateway[] probesAndThen(int probes, ToGateway last) {
+        return IntStream.rangeClosed(1, probes + 1)
+                .mapToObj(number -> number <= probes ? new ToGateway.Probe(number) : last)
+                .toArray(ToGateway[]::new);
+    }
+
+    private static ToGateway padding(int bytes) {
+        return new ToGateway.MayMove(List.of("x".repeat(bytes)));
+    }
+
+    @Test
+    void aSessionDoesNotKeepAnOrderForWhichItHasGivenATicket() {
+        scene.catalog.givesTickets = true;
+        process.say(new ToGateway.Admin(1, "drain", "x".repeat(1 << 20)));
+        process.takeOne(ToProcess.Ticket.class);
+
+        for (int tries = 0; tries < 10 && scene.catalog.lastArguments.get() != null; tries++) {
+            System.gc();
+        }
+
+        assertThat(scene.catalog.lastArguments.get() == null).as("collected").isTrue();
+        assertThat(process.isClosed()).isFalse();
+    }
+
+    @Test
+    void aHugeTokenDoesNotWaitForItsCheck() {
+        String huge = "x".repeat(100_000);
+        scene.identities.put(huge, Identity.UNRESTRICTED);
+
+        process.say(new ToGateway.Renew(""), new ToGateway.Renew(huge));
+
+        assertThat(process.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
     }
 
     @Test

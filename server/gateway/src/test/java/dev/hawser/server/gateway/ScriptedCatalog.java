@@ -9,6 +9,8 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Ticket;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -20,6 +22,10 @@ final class ScriptedCatalog implements Catalog {
 
     private final List<ShareEntry> shares = new ArrayList<>();
 
+    /** Whether an operator's command must be confirmed. */
+    boolean givesTickets;
+
+    WeakReference<String> lastArguments = new WeakReference<>("");
     int groupCount;
 
     /** How many groups a fence finds, which can be more than this server's copy has. */
@@ -217,6 +223,11 @@ final class ScriptedCatalog implements Catalog {
 
     @Override
     public void admin(String command, String arguments, Confirmation confirmation, Loop loop, Answer<String> answer) {
-        answer.on(loop).accept("{}");
+        lastArguments = new WeakReference<>(arguments);
+        if (givesTickets && confirmation.ticket() == null) {
+            confirmation.ask().accept(new Ticket(1, 1, Long.MAX_VALUE, List.of()));
+        } else {
+            answer.on(loop).accept("{}");
+        }
     }
 }

@@ -4,6 +4,11 @@ import dev.hawser.kernel.wire.Problem;
 
 /** Turns the token that a process presents into an identity. Any loop may call it, and it must not block. */
 public interface Authenticator {
+    /** No hello has room for more. Parsing can take a hundred times a token's size, and comes before any proof. */
+    int MAX_TOKEN_CHARS = 16 << 10;
+
+    Problem TOKEN_TOO_LONG = new Problem(Problem.Code.UNAUTHENTICATED, "The token is longer than 16 KB.");
+
     /** Lets everybody do everything, for a cluster without access control. */
     Authenticator ALLOW_ALL = (token, answer) -> answer.accept(Identity.UNRESTRICTED);
 

@@ -23,8 +23,6 @@ import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UnreadReplies;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +37,8 @@ final class Connection implements Link.Listener {
     private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
     private static final Problem UNREAD =
             new Problem(Code.TRY_ELSEWHERE, "too many replies to this identity have not been read");
+    private static final Problem NO_ROOM_TO_WAIT =
+            new Problem(Code.TRY_ELSEWHERE, "too many costly messages of this identity wait to be taken");
     private static final Problem OUT_OF_REACH =
             new Problem(Code.TRY_ELSEWHERE, "the gateway can reach none of those shares");
 
@@ -49,9 +49,7 @@ final class Connection implements Link.Listener {
     private final Throttle throttle;
     private final Outlet outlet;
     private final Consumer<Connection> onClosed;
-
-    /** The packet that is being taken, and those that were read before the throttle could stop the link. */
-    private final Deque<ByteReader> packets = new ArrayDeque<>(1);
+    private final Inbox inbox;
 
     private int messagesOfPacket;
     private boolean greeted;
@@ -74,6 +72,7 @@ final class Connection implements Link.Listener {
         this.address = link.remoteAddress();
         this.services = services;
         this.throttle = new Throttle(link);
+        this.inbox = new Inbox(services.replies());
         this.onClosed = onClosed;
         this.outlet =
                 new Outlet(services.routes().loop(), link, services.writers(), services.counts(), this::beforeFlush);
@@ -90,29 +89,37 @@ final class Connection implements Link.Listener {
 
     @Override
     public void onMessage(byte[] bytes) {
+        if (closed) {
+            return;
+        }
         silenceMicros = 0;
         // The port trusts a connection with more once it has sent a packet, so that packet must be the hello.
         if (session == null && (greeted || bytes.length == 0)) {
             dismiss(new Problem(Code.MALFORMED, ONLY_A_HELLO));
             return;
         }
-        packets.add(new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET));
-        if (packets.size() == 1) {
+        boolean othersWait = inbox.first() != null;
+        inbox.add(new ByteReader(bytes).limitItems(MAX_ITEMS_PER_PACKET), bytes.length);
+        if (!othersWait || !inbox.tryKeep()) {
             takePackets();
-        } else if (throttle.isResting()) {
+        }
+        if (othersWait && !closed && throttle.isResting()) {
             // The outlet may have let the link be read again.
             link.setReading(false);
         }
     }
 
-    /** Takes what has arrived, but stops in the middle of a packet whose messages have cost much. */
+    /**
+     * Takes what has arrived, but stops in the middle of a packet whose messages have cost much. If there is no room for the rest to wait, it
+     * goes on: a bulk load has only a few such messages among its large ones, and must keep its session.
+     */
     private void takePackets() {
         try {
-            for (ByteReader in = packets.peek(); in != null && !closed; in = packets.peek()) {
+            for (ByteReader in = inbox.first(); in != null; in = inbox.first()) {
                 if (!in.hasMore()) {
                     throttle.charge(messagesOfPacket + MAX_ITEMS_PER_PACKET - in.itemsAllowed());
                     messagesOfPacket = 0;
-                    packets.remove();
+                    inbox.removeFirst();
                     continue;
                 }
                 ByteReader.require(++messagesOfPacket <= MAX_MESSAGES_PER_PACKET, "a packet has too many messages");
@@ -122,7 +129,11 @@ final class Connection implements Link.Listener {
                 int cost = session == null || closed ? 0 : session.extraItemsOf(message);
                 throttle.charge(cost);
                 if (cost > 0 && throttle.isResting()) {
-                    return;
+                    if (inbox.tryKeep()) {
+                        return;
+                    } else if (!throttle.tryOverdraw()) {
+                        dismiss(NO_ROOM_TO_WAIT);
+                    }
                 }
             }
         } catch (MalformedException malformed) {
@@ -273,6 +284,7 @@ final class Connection implements Link.Listener {
         // Without access control every process is the same admin, so an admin's sessions each count for themselves.
         Object holder = identity.isAdmin() ? this : identity.owner();
         link.belongsTo(holder);
+        inbox.chargeTo(holder);
         outlet.count(new UnreadReplies(
                 services.replies(), holder, () -> services.routes().loop().execute(() -> dismiss(UNREAD))));
         gatewaysTold = catalog.gateways();
@@ -397,6 +409,7 @@ final class Connection implements Link.Listener {
             return;
         }
         closed = true;
+        inbox.clear();
         if (entered) {
             services.reception().leave();
         }

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -22,6 +23,7 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,8 +52,8 @@ final class Requests {
     private final boolean forAnOperator;
     private final int maxOpenShares;
 
-    /** The access log has this order already, and needs no second line when it is confirmed. */
-    private ToGateway.@Nullable Order lastTicketed;
+    /** The hash of an order that the access log has already, and that needs no second line when it is confirmed. No budget has room for more. */
+    private byte[] lastTicketed = {};
 
     Requests(
             Services services,
@@ -96,7 +98,7 @@ final class Requests {
     }
 
     private void take(ToGateway.Order order, @Nullable Ticket ticket, int bytes) {
-        boolean isLogged = ticket != null && order.equals(lastTicketed);
+        boolean isLogged = ticket != null && Arrays.equals(hashOf(order), lastTicketed);
         if (order instanceof Open open) {
             open(open, confirmation(order, open.request(), bytes, ticket), bytes);
         } else if (order instanceof ToGateway.Delete delete) {
@@ -110,10 +112,14 @@ final class Requests {
         }
     }
 
+    private static byte[] hashOf(ToGateway.Order order) {
+        return Fingerprints.sha256().digest(order.encode());
+    }
+
     /** A ticket takes the place of the request's answer. */
     private Confirmation confirmation(ToGateway.Order order, int request, int bytes, @Nullable Ticket ticket) {
         Answer<Ticket> asking = answer(request, bytes, next -> {
-            lastTicketed = order;
+            lastTicketed = hashOf(order);
             caller.send(new ToProcess.Ticket(request, next.encode()));
         });
         return new Confirmation(ticket, asking.on(loop)::accept);

@@ -13,6 +13,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
@@ -142,8 +143,7 @@ final class Session implements Caller {
         } else if (message instanceof ToGateway.SetAside aside) {
             frames.setAside(aside.shares());
         } else if (message instanceof ToGateway.Renew renew) {
-            nextToken = renew.token();
-            renewNext();
+            renew(renew.token());
         } else {
             Message asked = message instanceof ToGateway.Confirm confirm ? confirm.order() : message;
             ByteReader.require(
@@ -193,6 +193,15 @@ final class Session implements Caller {
             services.commits().submit(committer, submit, bytes);
         } else {
             send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
+        }
+    }
+
+    private void renew(String token) {
+        if (token.length() > Authenticator.MAX_TOKEN_CHARS) {
+            dismiss.accept(Authenticator.TOKEN_TOO_LONG);
+        } else {
+            nextToken = token;
+            renewNext();
         }
     }
 

@@ -41,9 +41,6 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     private static final int THREADS = 2;
     private static final int MAX_WAITING = 4_096;
 
-    /** No hello has room for more. Parsing can take a hundred times a token's size, and comes before any proof. */
-    private static final int MAX_TOKEN_CHARS = 16 << 10;
-
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     private final AtomicBoolean keysMissing = new AtomicBoolean();
     private final ExecutorService helloCheckers = newCheckers("hawser-tokens");
@@ -95,7 +92,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             return;
         }
         if (token.length() > MAX_TOKEN_CHARS) {
-            answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is longer than 16 KB."));
+            answer.reject(TOKEN_TOO_LONG);
             return;
         }
         try {
