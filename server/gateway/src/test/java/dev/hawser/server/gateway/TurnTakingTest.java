@@ -343,6 +343,22 @@ class TurnTakingTest {
                 .isNotEqualTo(keeps);
     }
 
+    /** Its identity's other turns can hold older writers up, and let them through one by one. */
+    @Test
+    void writesDoNotLetAReadersTurnKeepAllItsClaimsUntilTheWritersDeadline() {
+        TxId id = ask(readerWhoWritesTheBerth(), 5, yard, berth);
+        ready(scene.first, id, 0);
+
+        for (int write = 0; write < 6; write++) {
+            scene.runMillis(1_300);
+            scene.first.commit(yard, Scene.set("k", write));
+        }
+        assertThat(scene.second.take(LeaveTurn.class)).as("after 7.8 s").isEmpty();
+
+        scene.runMillis(400);
+        assertThat(scene.second.take(LeaveTurn.class)).isNotEmpty();
+    }
+
     @Test
     void aReadersTurnKeepsAllItsClaimsThroughAnOrdinaryQueue() {
         ScriptedProcess reader = readerWhoWritesTheBerth();
