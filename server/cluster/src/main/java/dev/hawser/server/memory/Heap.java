@@ -53,6 +53,9 @@ public final class Heap {
     /** This is for what does not shrink with the heap: the server itself, its buffers, and the gaps that large arrays leave between them. */
     private static final long SET_ASIDE_BYTES = 64 << 20;
 
+    /** However full a heap is, processes must be able to open shares. */
+    private static final int LEAST_OPEN_SHARES_PERCENT = 10;
+
     private static final int LOGS_PERCENT = 8;
     private static final int FEEDS_PERCENT = 6;
 
@@ -212,6 +215,11 @@ public final class Heap {
     /** Returns how much the clients' messages may take while they arrive. It is more than a commit may, so that most get a clear refusal. */
     public long roomForArrivals() {
         return arrivingBytes;
+    }
+
+    /** Returns how much the gateway may take to keep track of which sessions hold which shares. */
+    public long roomForOpenShares() {
+        return Math.max(part(LEAST_OPEN_SHARES_PERCENT), part(WORK_PERCENT) - report().dataBytes);
     }
 
     private static long freeForWork(Room room) {

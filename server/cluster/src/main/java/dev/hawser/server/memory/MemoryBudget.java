@@ -37,8 +37,17 @@ public final class MemoryBudget {
 
     /** Takes room for a piece of work, if the holder may have it. Holders are told apart by {@code equals}. */
     public synchronized boolean tryTake(Object holder, long bytes) {
+        return tryTake(holder, bytes, ROOM_LEFT_IN_OWN_SIZES * bytes);
+    }
+
+    /** Takes room for what may be held for good. However small that is, the holder must leave as much free as it has. */
+    public synchronized boolean tryTakeForLong(Object holder, long bytes) {
+        return tryTake(holder, bytes, Long.MAX_VALUE);
+    }
+
+    private boolean tryTake(Object holder, long bytes, long mostToLeaveBytes) {
         long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + bytes;
-        long mustLeaveBytes = Math.min(ownBytes, ROOM_LEFT_IN_OWN_SIZES * bytes);
+        long mustLeaveBytes = Math.min(ownBytes, mostToLeaveBytes);
         if (takenBytes + bytes + mustLeaveBytes > limitBytes.getAsLong()) {
             return false;
         }

@@ -62,6 +62,7 @@ public final class Gateway {
                 new OldCopies(() -> roomForOldCopies(settings, heap)),
                 heap,
                 new MemoryBudget(heap::roomForWork),
+                new MemoryBudget(heap::roomForOpenShares),
                 new SeniorReaders(),
                 new AtomicLong(),
                 loads);

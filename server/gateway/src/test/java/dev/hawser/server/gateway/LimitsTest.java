@@ -11,6 +11,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Refused;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -72,7 +73,7 @@ class LimitsTest {
 
     @Test
     void messagesThatWalkThroughManySharesAreTakenAFewAtATime() {
-        ScriptedProcess wide = wideProcess("", manyShares());
+        ScriptedProcess wide = wideProcess(scene, "", manyShares());
 
         wide.say(LongStream.rangeClosed(1, 2_000).mapToObj(ToGateway.Probe::new).toArray(ToGateway[]::new));
         List<ToProcess.Pulse> pulses = new ArrayList<>(wide.take(ToProcess.Pulse.class));
@@ -92,7 +93,7 @@ class LimitsTest {
         scene.identities.put("reader", new Identity("reader", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
         List<Integer> ids = manyShares();
         List<ScriptedProcess> readers =
-                IntStream.range(0, 3).mapToObj(i -> wideProcess("reader", ids)).toList();
+                IntStream.range(0, 3).mapToObj(i -> wideProcess(scene, "reader", ids)).toList();
 
         readers.forEach(reader -> reader.say(probesAndThen(1_000, padding(1 << 20))));
 
@@ -104,7 +105,7 @@ class LimitsTest {
         assertThat(readers.get(0).isClosed()).as("after its first packet was taken").isFalse();
 
         readers.get(0).disconnect();
-        ScriptedProcess next = wideProcess("reader", ids);
+        ScriptedProcess next = wideProcess(scene, "reader", ids);
         next.say(probesAndThen(1_000, padding(1 << 20)));
         assertThat(next.isClosed()).as("after the session with the room has gone").isFalse();
     }
@@ -112,7 +113,7 @@ class LimitsTest {
     @Test
     void aBulkLoadKeepsItsSessionThoughItsPacketHasNoRoomToWait() {
         scene.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
-        ScriptedProcess loader = wideProcess("", manyShares());
+        ScriptedProcess loader = wideProcess(scene, "", manyShares());
 
         for (int packet = 1; packet <= 4; packet++) {
             // The rest begins at about the 400th probe.
@@ -127,13 +128,40 @@ class LimitsTest {
                 .hasSize(2_000);
     }
 
+    @Test
+    void anIdentityCannotFillAHeapByOpeningManySharesInManySessions() {
+        var small = new Scene(GatewaySettings.DEFAULT, new Heap(2 << 20, true, 0));
+        List<Grant> all = List.of(new Grant(Right.READ, "*"));
+        small.identities.put("greedy", new Identity("greedy", 1, Identity.FOREVER, all));
+        small.identities.put("other", new Identity("other", 2, Identity.FOREVER, all));
+        ShareEntry[] shares = IntStream.range(0, 1_000)
+                .mapToObj(i -> small.catalog.add("share " + i, 1))
+                .toArray(ShareEntry[]::new);
+        List<Integer> ids = Arrays.stream(shares).map(ShareEntry::id).toList();
+
+        List<ScriptedProcess> greedy =
+                IntStream.range(0, 10).mapToObj(i -> wideProcess(small, "greedy", ids)).toList();
+        assertThat(greedy.get(0).isClosed()).isFalse();
+        assertThat(greedy.get(9).goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
+
+        ScriptedProcess modest = small.processAs("greedy", small.yard);
+        modest.askToOpen(shares);
+        small.settle();
+        assertThat(modest.takeOne(ToProcess.Failed.class).problem().code()).isEqualTo(Code.OVERLOADED);
+        assertThat(wideProcess(small, "other", ids).isClosed()).isFalse();
+
+        greedy.get(0).disconnect();
+        greedy.get(1).disconnect();
+        assertThat(wideProcess(small, "greedy", ids).isClosed()).isFalse();
+    }
+
     private List<Integer> manyShares() {
         return IntStream.range(0, 2_000)
                 .mapToObj(i -> scene.catalog.add("share " + i, 1).id())
                 .toList();
     }
 
-    private ScriptedProcess wideProcess(String token, List<Integer> ids) {
+    private static ScriptedProcess wideProcess(Scene scene, String token, List<Integer> ids) {
         var wide = new ScriptedProcess(scene);
         wide.stopProbing();
         wide.appliesFrames = false;

@@ -54,7 +54,7 @@ final class Scene implements Mesh {
     final ScriptedLeader first = new ScriptedLeader(this, 1);
     final ScriptedLeader second = new ScriptedLeader(this, 2);
     final List<ScriptedLeader> leaders = new ArrayList<>(List.of(first, second));
-    final Heap heap = Heap.boundless();
+    final Heap heap;
     final Map<Integer, Long> storeTimes = new HashMap<>();
     final List<Integer> silentStores = new ArrayList<>();
     final Gateway gateway;
@@ -70,6 +70,11 @@ final class Scene implements Mesh {
     }
 
     Scene(GatewaySettings settings) {
+        this(settings, Heap.boundless());
+    }
+
+    Scene(GatewaySettings settings, Heap heap) {
+        this.heap = heap;
         clock.witness(START);
         gateway = new Gateway(
                 settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, List.of(loop));

@@ -271,7 +271,14 @@ final class Connection implements Link.Listener {
         if (problem == null && isUseless(hello, shares)) {
             problem = OUT_OF_REACH;
         }
+        // Without access control every process is the same admin, so an admin's sessions each count for themselves.
+        Object holder = identity.isAdmin() ? this : identity.owner();
+        var room = new RoomForShares(services.openShares(), holder);
+        if (problem == null && !hello.operator() && !room.tryCover(shares.size())) {
+            problem = new Problem(Code.TRY_ELSEWHERE, RoomForShares.LACKING);
+        }
         if (problem != null || !services.reception().tryEnterAs(identity)) {
+            room.giveBack();
             dismiss(problem != null ? problem : Reception.FULL_FOR_IDENTITY);
             return;
         }
@@ -281,8 +288,6 @@ final class Connection implements Link.Listener {
         if (hello.role() != Hello.Role.SHORTCUT) {
             outlet.paceByReceipts(services.routes().silence(), services.lateness());
         }
-        // Without access control every process is the same admin, so an admin's sessions each count for themselves.
-        Object holder = identity.isAdmin() ? this : identity.owner();
         link.belongsTo(holder);
         inbox.chargeTo(holder);
         outlet.count(new UnreadReplies(
@@ -295,7 +300,7 @@ final class Connection implements Link.Listener {
                 services.routes().hub().loggedTime(),
                 gatewaysTold,
                 commitLimitTold));
-        session = new Session(number, services, outlet, address, identity, hello, shares, this::dismiss);
+        session = new Session(number, services, outlet, address, identity, hello, shares, room, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();
     }

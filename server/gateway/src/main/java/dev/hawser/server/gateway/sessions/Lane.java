@@ -80,6 +80,7 @@ public final class Lane {
             OldCopies oldCopies,
             Heap heap,
             MemoryBudget replies,
+            MemoryBudget openShares,
             SeniorReaders seniorReaders,
             AtomicLong sessionNumbers,
             Loads loads) {}
@@ -115,6 +116,7 @@ public final class Lane {
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new FullHeaps(shared.heap),
                 shared.replies,
+                shared.openShares,
                 new Origins(loop),
                 new Referrals(loop, shared.catalog, shared.loads, paths.silence()),
                 new SpareWriters(SPARE_WRITERS),

@@ -45,6 +45,7 @@ final class Requests {
     private final Caller caller;
     private final String address;
     private final FrameStream frames;
+    private final RoomForShares roomForShares;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
     private final Budget.Account account;
@@ -60,6 +61,7 @@ final class Requests {
             Caller caller,
             String address,
             FrameStream frames,
+            RoomForShares room,
             Origins.OfSession origins,
             Referrals.OfSession referrals,
             boolean forAnOperator) {
@@ -70,6 +72,7 @@ final class Requests {
         this.caller = caller;
         this.address = address;
         this.frames = frames;
+        this.roomForShares = room;
         this.origins = origins;
         this.account = services.requests().newAccount(caller.identity());
         this.loop = services.routes().loop();
@@ -206,6 +209,8 @@ final class Requests {
         } else if (frames.waitingJoins() >= maxOpenShares) {
             // Only those without shares come so far, such as the reopen of a deleted one.
             fail(request, new Problem(Code.OVERLOADED, "too many opens are under way"));
+        } else if (!forAnOperator && !roomForShares.tryCover(frames.heldCountWith(shares))) {
+            fail(request, new Problem(Code.OVERLOADED, RoomForShares.LACKING));
         } else {
             frames.join(
                     request,

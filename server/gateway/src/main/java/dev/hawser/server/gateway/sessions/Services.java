@@ -42,6 +42,7 @@ record Services(
         Budget requests,
         FullHeaps fullHeaps,
         MemoryBudget replies,
+        MemoryBudget openShares,
         Origins origins,
         Referrals referrals,
         SpareWriters writers,

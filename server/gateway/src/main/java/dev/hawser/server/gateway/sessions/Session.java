@@ -44,6 +44,7 @@ final class Session implements Caller {
     private final FrameStream frames;
     private final Committer committer;
     private final TurnTaker turnTaker;
+    private final RoomForShares room;
     private final Requests requests;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
@@ -70,11 +71,13 @@ final class Session implements Caller {
             Identity identity,
             ToGateway.Hello hello,
             List<ShareEntry> shares,
+            RoomForShares room,
             Consumer<Problem> dismiss) {
         this.services = services;
         this.outlet = outlet;
         this.address = address;
         this.identity = identity;
+        this.room = room;
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
@@ -96,7 +99,7 @@ final class Session implements Caller {
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
-        this.requests = new Requests(services, this, address, frames, origins, referrals, operators);
+        this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators);
     }
 
     /** Takes a message that came in so many bytes. */
@@ -314,6 +317,7 @@ final class Session implements Caller {
         closed = true;
         referrals.close();
         frames.close();
+        room.giveBack();
         services.turns().endAll(turnTaker);
     }
 

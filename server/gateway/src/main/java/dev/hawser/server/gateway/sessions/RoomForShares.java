@@ -1,0 +1,41 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.server.memory.MemoryBudget;
+
+/**
+ * What it takes to keep track of the shares that one session holds, apart from their copies. All but a few count against its identity. The
+ * session's tables never shrink, so it keeps room for the most that it has held.
+ */
+final class RoomForShares {
+    static final String LACKING = "the gateway has no memory left for more open shares of this identity";
+
+    private static final int FREE_SHARES = 64;
+    private static final long BYTES_PER_SHARE = 144;
+
+    private final MemoryBudget budget;
+    private final Object holder;
+    private int coveredShares = FREE_SHARES;
+
+    RoomForShares(MemoryBudget budget, Object holder) {
+        this.budget = budget;
+        this.holder = holder;
+    }
+
+    /** Takes room for so many shares in all, and tells whether there was enough. */
+    boolean tryCover(int shares) {
+        if (shares > coveredShares) {
+            if (!budget.tryTakeForLong(holder, (shares - coveredShares) * BYTES_PER_SHARE)) {
+                return false;
+            }
+            coveredShares = shares;
+        }
+        return true;
+    }
+
+    void giveBack() {
+        if (coveredShares > FREE_SHARES) {
+            budget.giveBack(holder, (coveredShares - FREE_SHARES) * BYTES_PER_SHARE);
+            coveredShares = FREE_SHARES;
+        }
+    }
+}
