@@ -30,3 +30,4 @@ A gateway searches up to 256 KB of a tail for each share of a reader's turn that
 **Test.** `TurnTakingTest.theSessionsOfAReaderShareItsOldRank` was the expected failure, and `aReadersTurnKeepsAllItsClaimsWhileOthersStillWriteWhatItMayOnlyRead` fails without the fix. The simulation has no access control, so only the runs above show the whole.
 
 **Review.** A tester repeated the run of 25 and 25 on a real secured server for 60 s: 240 commits, 8 for the unluckiest, and 7 failed calls. A hostile reader then claimed all of a share with ten busy writers, while it waited behind its own long turn. A quiet key's writer waited 4 s at most, and no call of its failed. That is weak evidence, since the attack held anybody up in only two of ten runs. By reading, only older work writes what such a turn claims, so its identity cannot prolong the wait. The line for the old rank was only read.
+A later tester showed that the identity [can prolong it](a-reader-staggers-its-turns.md), so the wait now ends after 8 s.
