@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session, or one identity, can take of a gateway. */
 class LimitsTest {
@@ -90,10 +91,12 @@ class LimitsTest {
     @Test
     void packetsThatWaitThroughARestAreLimitedForTheIdentity() {
         scene.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
-        scene.identities.put("reader", new Identity("reader", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        scene.identities.put(
+                "reader", new Identity("reader", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
         List<Integer> ids = manyShares();
-        List<ScriptedProcess> readers =
-                IntStream.range(0, 3).mapToObj(i -> wideProcess(scene, "reader", ids)).toList();
+        List<ScriptedProcess> readers = IntStream.range(0, 3)
+                .mapToObj(i -> wideProcess(scene, "reader", ids))
+                .toList();
 
         readers.forEach(reader -> reader.say(probesAndThen(1_000, padding(1 << 20))));
 
@@ -102,12 +105,16 @@ class LimitsTest {
 
         scene.runMillis(1_000);
         readers.get(0).say(probesAndThen(1_000, padding(1 << 20)));
-        assertThat(readers.get(0).isClosed()).as("after its first packet was taken").isFalse();
+        assertThat(readers.get(0).isClosed())
+                .as("after its first packet was taken")
+                .isFalse();
 
         readers.get(0).disconnect();
         ScriptedProcess next = wideProcess(scene, "reader", ids);
         next.say(probesAndThen(1_000, padding(1 << 20)));
-        assertThat(next.isClosed()).as("after the session with the room has gone").isFalse();
+        assertThat(next.isClosed())
+                .as("after the session with the room has gone")
+                .isFalse();
     }
 
     @Test
@@ -139,8 +146,9 @@ class LimitsTest {
                 .toArray(ShareEntry[]::new);
         List<Integer> ids = Arrays.stream(shares).map(ShareEntry::id).toList();
 
-        List<ScriptedProcess> greedy =
-                IntStream.range(0, 10).mapToObj(i -> wideProcess(small, "greedy", ids)).toList();
+        List<ScriptedProcess> greedy = IntStream.range(0, 10)
+                .mapToObj(i -> wideProcess(small, "greedy", ids))
+                .toList();
         assertThat(greedy.get(0).isClosed()).isFalse();
         assertThat(greedy.get(9).goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
 
@@ -240,6 +248,28 @@ class LimitsTest {
             keen.packets.clear();
         }
         assertThat(keen.isClosed()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/small-buffers-of-many-sessions.md", withExceptions = AssertionError.class)
+    void aFewUnreadRepliesInEachOfManySessionsAreLimitedToo() {
+        var crowded = new Scene();
+        crowded.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
+        IntStream.range(0, 1_000).forEach(i -> crowded.catalog.add("x".repeat(194) + i, 1));
+        crowded.identities.put("deaf", new Identity("deaf", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
+        List<ScriptedProcess> deaf =
+                IntStream.range(0, 50).mapToObj(i -> crowded.processAs("deaf")).toList();
+
+        for (ScriptedProcess session : deaf) {
+            session.congest();
+            session.say(new ToGateway.ListShares(1, ""));
+        }
+
+        assertThat(deaf.stream()
+                        .filter(session -> !session.isClosed())
+                        .mapToLong(session -> session.bytesReceived)
+                        .sum())
+                .isLessThan(crowded.heap.roomForWork());
     }
 
     @Test

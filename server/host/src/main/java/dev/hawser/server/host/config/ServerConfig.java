@@ -61,7 +61,11 @@ public record ServerConfig(
         // Replicas that share a thread wait for each other's batches. Lanes are fewer, as each sends its own packets.
         int storeThreads = Math.min(8, cores);
         int gatewayThreads = Math.max(1, Math.min(4, cores / 4));
-        int maxConnections = settings.number("limits.connections", 1, 1_000_000, 20_000);
+        int maxConnections = settings.number(
+                "limits.connections",
+                1,
+                1_000_000,
+                Tuning.connectionsThatFit(Runtime.getRuntime().maxMemory()));
         var config = new ServerConfig(
                 settings.number("id", 1, MAX_ID, 1),
                 listen,

@@ -24,6 +24,9 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
 
     private static final int MAX_FEED_TAIL_BYTES = 128 << 20;
 
+    private static final int USUAL_MAX_CONNECTIONS = 20_000;
+    private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
+
     static Tuning from(Settings settings, int maxConnections) {
         StoreSettings store = StoreSettings.DEFAULT;
         GatewaySettings gateway = GatewaySettings.DEFAULT;
@@ -63,6 +66,11 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         .withSteady(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
                         .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
+    }
+
+    /** Returns how many clients a server takes by default. An idle one needs a quarter of its part of the heap, and no account has that. */
+    static int connectionsThatFit(long heapBytes) {
+        return (int) Math.min(USUAL_MAX_CONNECTIONS, heapBytes / HEAP_BYTES_PER_CONNECTION);
     }
 
     private static int feedTailBytes(int leastBytes) {

@@ -89,7 +89,7 @@ final class ProtocolDetector {
     private final class MessageCounter extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            watchdog.onMessage();
+            watchdog.onMessage(((byte[]) message).length);
             context.fireChannelRead(message);
         }
     }

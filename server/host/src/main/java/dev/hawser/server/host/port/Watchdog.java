@@ -23,7 +23,10 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final int MAX_STRANGER_BYTES = 2 * MAX_FIRST_MESSAGE_BYTES;
     private static final int MIN_BYTES_PER_PERIOD = 16 << 10;
-    private static final int UNCOUNTED_PARTIAL_BYTES = 64 << 10;
+    private static final int UNCOUNTED_PARTIAL_BYTES = 4 << 10;
+
+    /** They count as one holder, or a crowd of them could make an identity's large message give way. */
+    private static final Object STRANGERS = new Object();
 
     private final Channel channel;
     private final PortQuota quota;
@@ -33,8 +36,13 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private boolean stranger = true;
     private long messages;
     private long partialBytes;
+
+    /** Unlike the partial bytes, these include what came after a message in the same read. Some may be framing. */
+    private long heldBytes;
+
+    private int lastReadBytes;
     private boolean counted;
-    private Supplier<Object> holder = () -> this;
+    private Supplier<Object> holder = () -> STRANGERS;
 
     Watchdog(Channel channel, PortQuota quota, int lane, Duration patience) {
         this.channel = channel;
@@ -48,9 +56,10 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     }
 
     /** Is told of each whole message. */
-    void onMessage() {
+    void onMessage(int bytes) {
         messages++;
         partialBytes = 0;
+        heldBytes = Math.max(0, Math.min(heldBytes - bytes, lastReadBytes));
         releaseCountedBytes();
         if (stranger) {
             stranger = false;
@@ -62,6 +71,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     void onControlFrame(int bytes) {
         if (!stranger) {
             partialBytes = Math.max(0, partialBytes - bytes);
+            heldBytes = Math.max(0, heldBytes - bytes);
         }
     }
 
@@ -73,7 +83,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        onMessage();
+        onMessage(Integer.MAX_VALUE);
         quota.leaveLane(lane);
         if (check != null) {
             check.cancel(false);
@@ -82,18 +92,20 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        partialBytes += ((ByteBuf) bytes).readableBytes();
+        lastReadBytes = ((ByteBuf) bytes).readableBytes();
+        partialBytes += lastReadBytes;
+        heldBytes += lastReadBytes;
         context.fireChannelRead(bytes);
+        if (heldBytes > UNCOUNTED_PARTIAL_BYTES) {
+            counted = true;
+            quota.partialMessages().grow(channel, holder.get(), heldBytes);
+        }
         if (partialBytes == 0) {
             return;
         }
         if (stranger && partialBytes > MAX_STRANGER_BYTES) {
             drop("its first message is too large");
             return;
-        }
-        if (partialBytes > UNCOUNTED_PARTIAL_BYTES) {
-            counted = true;
-            quota.partialMessages().grow(channel, holder.get(), partialBytes);
         }
         if (check == null) {
             checkLater();

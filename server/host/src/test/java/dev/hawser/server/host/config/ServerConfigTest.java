@@ -20,6 +20,12 @@ class ServerConfigTest {
     }
 
     @Test
+    void aSmallHeapTakesFewerClientsByDefault() {
+        assertThat(Tuning.connectionsThatFit(256 << 20)).isEqualTo(4_096);
+        assertThat(Tuning.connectionsThatFit(2L << 30)).isEqualTo(20_000);
+    }
+
+    @Test
     void flagsWinOverTheFileAndPathsStartFromIt() throws IOException {
         var config = load(MINIMAL + "roles = ['gateway']\n[seeds]\n2 = 'port-2:7400'", Map.of("id", "7"));
 
