@@ -69,4 +69,4 @@ In `sums-spoilt` 6101 the writers left checksums out on purpose. Both the snapsh
 
 Rows 58, 63 and 65, and most of 59. `peak`, Spring, Kotlin and browsers. The known bugs that are not named above. Real losses of power, reordered packets, and anything that takes over six minutes.
 
-The code of validation, moves, feeds, frames, views, ids, deletions and elections was also read for ways to break it. That gave one lead, which was not run: if stores are added during a split, each side may count a majority and warn nobody. The page on [real time](bugs/views-against-real-time.md) admits that for times, but views may then not hide it either, if a clock leaps too.
+The code of validation, moves, feeds, frames, views, ids, deletions and elections was also read for ways to break it. That gave one lead, which was not run: if stores are added during a split, each side may count a majority and warn nobody. The page on [real time](bugs/views-against-real-time.md) admits that for times, but views may then not hide it either, if a clock leaps too. Its developer has since run that in the simulation (`OrderOfTimesTest.norIfMoreStoresWereAddedOnOneSideThanThereWereBefore`). The times were out of order, and no view on either side showed it. A gateway that hears both sides was not tried.

@@ -8,9 +8,9 @@ Reports: none. Harm: lost data. State: partly fixed.
 
 **Cause.** Each list and set was checked alone. TypeScript also counted any added record that had the field as the dropped one's successor.
 
-**Fix.** Java checks all the nested records of an edit together, by their type (`MovedElements`). A tester showed that the first form, which knew only lists and sets, still lost the fields on the way to or from a field or a map (`orInAFieldOrAMap`). In TypeScript, a record that was read counts only for an element that it was read from, or lately written as.
+**Fix.** Java checks all the nested records of an edit together, by their type (`MovedElements`). A tester showed that the first form, which knew only lists and sets, still lost the fields on the way to or from a field or a map (`orInAFieldOrAMap`), and that the second missed a built record beside an equal one (`alsoBesideAnEqualOneThatHasNoUnknownFields`). In TypeScript, a record that was read counts only for an element that it was read from, or lately written as.
 
-*What is left, and why it has no fix.* TypeScript has no types when it runs. A program that drops `{id, owner}` from one array and adds `{id}` to another may have forgotten the owner, or may keep a list of another type, such as a log. The two calls are the same, so refusing the first would refuse the second, in a program that knows all the fields.
+*What is left, and why no fix keeps ordinary edits.* TypeScript has no types when it runs. A program that drops `{id, owner}` from one array and adds `{id}` to another may have forgotten the owner, or may keep a list of another type, such as a log. The two calls are the same, so refusing the first would refuse the second, in a program that knows all the fields. Within one array we accept such refusals, as its elements are nearly always of one type. Between arrays we have chosen not to.
 
 **Cost.** An old Java program needs two puts to drop such a record from one place and add an unrelated one of its type in another. Its edits of objects with unknown parts decode them twice more. TypeScript hashes each record that it decodes. It also throws if a program saves an element that somebody else has changed since it was read, beside a built one that lacks one of its fields. Naming that field with `null` avoids it.
 

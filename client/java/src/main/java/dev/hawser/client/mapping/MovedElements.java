@@ -64,13 +64,14 @@ final class MovedElements {
                 .filter(element -> ReadRecords.wasRead(element.value))
                 .toList();
         Map<Class<?>, Integer> lost = new HashMap<>();
-        for (Element dropped : without(before, read)) {
+        List<Element> gone = without(before, read);
+        for (Element dropped : gone) {
             lost.merge(dropped.value.getClass(), dropped.hasUnknownFields() ? 1 : 0, Integer::sum);
         }
         List<Element> built = without(after, read);
         built.forEach(
                 element -> lost.merge(element.value.getClass(), element.hasUnknownFields() ? -1 : 0, Integer::sum));
-        return without(built, before).stream()
+        return without(built, gone).stream()
                 .filter(added -> !added.hasUnknownFields() && lost.getOrDefault(added.value.getClass(), 0) > 0)
                 .findFirst()
                 .map(added ->

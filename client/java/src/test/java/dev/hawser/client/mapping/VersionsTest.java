@@ -919,6 +919,20 @@ class VersionsTest {
     }
 
     @Test
+    void alsoBesideAnEqualOneThatHasNoUnknownFields() {
+        record Lift(String state, @Nullable String container) {}
+        record Plan(List<Lift> waiting, List<Lift> done) {}
+        record OldLift(String state) {}
+        record OldPlan(List<OldLift> waiting, List<OldLift> done) {}
+        var stored = new Plan(List.of(new Lift("waiting", "MSKU1")), List.of(new Lift("done", null)));
+
+        assertRefused(() -> edited(
+                stored,
+                OldPlan.class,
+                read -> new OldPlan(List.of(), List.of(read.done().get(0), new OldLift("done")))));
+    }
+
+    @Test
     void orInAFieldOrAMap() {
         record Plan(List<NewStop> ahead, Optional<NewStop> now, Map<String, NewStop> done) {}
         record OldPlan(List<OldStop> ahead, Optional<OldStop> now, Map<String, OldStop> done) {}

@@ -208,6 +208,33 @@ class OrderOfTimesTest {
         assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
     }
 
+    /** Each side then has a majority of the stores that it knows of. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "5000, false", "0, true", "5000, true"})
+    void norIfMoreStoresWereAddedOnOneSideThanThereWereBefore(int longerMillis, boolean watchesOnTheFirstSide) {
+        SimulatedClient beside = connect(third, "share0");
+        SimulatedClient console = connect(watchesOnTheFirstSide ? ahead : third, "share0", "share2");
+        List<List<Long>> seen = watch(console, "share0");
+        Set<String> old = Set.of(ahead.host(), behind.host());
+        Runnable mend = story.cluster
+                .network()
+                .partition(old::contains, host -> SimulatedServer.isServer(host) && !old.contains(host));
+        for (int i = 0; i < 4; i++) {
+            story.cluster.addServer(true, false).start();
+        }
+        story.cluster.await(() -> third.catalog().stores().size() == 7, Micros.ofSeconds(5), () -> "they have joined");
+        story.passMillis(3_000);
+        commitAfterALeap();
+        commit(beside, "share0");
+        story.passMillis(longerMillis);
+
+        story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(watchesOnTheFirstSide ? 200 : 0));
+        mend.run();
+        story.passMillis(5_000);
+
+        assertThat(seen).doesNotContain(List.of(0L, 1L)).endsWith(List.of(1L, 1L));
+    }
+
     /** The console's gateway hears the second side all the time, but nothing of the first reaches that. */
     @Test
     void norWhileTheCutWorksOnlyOneWay() {
@@ -456,12 +483,16 @@ class OrderOfTimesTest {
 
     /** Returns the counts of the first and the second process in each whole snapshot from now on. */
     private static List<List<Long>> watch(SimulatedClient console) {
+        return watch(console, "share1");
+    }
+
+    private static List<List<Long>> watch(SimulatedClient console, String secondShare) {
         List<List<Long>> seen = new ArrayList<>();
         console.hawser().watch(Runnable::run, (snapshot, changes) -> {
             if (snapshot.unavailableShares().isEmpty()) {
                 seen.add(List.of(
                         console.share("share2").counter("n").get(snapshot),
-                        console.share("share1").counter("n").get(snapshot)));
+                        console.share(secondShare).counter("n").get(snapshot)));
             }
         });
         return seen;
