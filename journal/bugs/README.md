@@ -17,7 +17,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A force lets former voters lead beside the replicas to which their group has moved](a-force-revives-the-voters-of-an-unsettled-move.md) | none | lost data | fixed |
 | [A forced directory forgets a drain, and `status` advises emptying the only copies](a-forced-directory-forgets-a-drain.md) | none | lost data | fixed |
 | [A forced directory forgets a move, and the share goes back to an old copy](a-forced-directory-forgets-a-move.md) | none | lost data | fixed |
-| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | partly fixed |
+| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
@@ -119,7 +119,9 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | partly fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
+| [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A store takes a force from its own replica, though its other groups do not fit](a-store-takes-a-force-from-its-own-replica.md) | none | crash | fixed |
+| [A session keeps its last ticketed order in no account](a-ticketed-order-is-kept-for-ever.md) | none | crash | fixed |
 | [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
 | [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
 | [Large commits run a small or full heap out of memory](large-commits-overrun-a-small-heap.md) | none | crash | fixed |
@@ -128,10 +130,12 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Slow subscribers each pin an old copy, and kill the server](old-copies-pile-up.md) | L1 X11 | crash | fixed |
 | [One address that leads to another cluster closes the connection for good](one-foreign-address-closes-the-connection.md) | C13 | crash | fixed |
 | [One address that leads to another cluster closes the connection, in TypeScript](one-foreign-address-closes-typescript.md) | C13 | crash | fixed |
+| [The open shares of many sessions are in no account](open-shares-of-many-sessions-fill-a-heap.md) | none | crash | fixed |
 | [Opens are never refused, and can fill a gateway](opens-fill-a-gateway.md) | K28 | crash | fixed |
 | [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
 | [Gateways on slow links each pin an old copy in a share's leader](slow-gateways-pin-old-copies-in-a-leader.md) | none | crash | fixed |
+| [The small buffers of many sessions are in no account](small-buffers-of-many-sessions.md) | none | crash | partly fixed |
 | [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
 | [The directory is in no account of the heap](the-directory-is-not-counted.md) | none | crash | fixed |
@@ -142,6 +146,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
 | [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
+| [A reader keeps writers out by turns that prolong each other](a-reader-staggers-its-turns.md) | none | security | fixed |
 | [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
 | [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |
 | [Resolving a forged id can move cluster time forward](a-resolve-fences-a-birth-in-the-future.md) | none | security | fixed |
@@ -203,6 +208,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
+| [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
