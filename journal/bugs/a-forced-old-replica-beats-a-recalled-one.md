@@ -1,6 +1,6 @@
 # A forced old replica takes its group back from the server that it was drained to
 
-Reports: none. Harm: lost data. State: fixed.
+Reports: none. Harm: lost data. State: partly fixed.
 
 **Found by** a tester of the fix for [a drain that a force has lost](a-forced-directory-forgets-a-drain.md).
 
@@ -34,7 +34,15 @@ A holder that is slower than three seconds can still make a rightly forced leade
 A force on copies from before a move serves two seconds later. If the server that it has left out returns before then, the group waits for the operator's choice. The report that a server gives to a survey has one more field.
 
 **Test.** `RivalOfARecalledDrainTest`, whose first four stories lost a commit before the first fix. The tester's two stories on real servers, run once each, then kept the count at 302. Of the second way, `soItDoesIfOnlyOneOfThreeReplicasHasMoved` lost a commit or the leader before its fix, and `aForceThatKnowsOfTheMoveStillStartsTheGroupFromOldCopies` failed on the first form of that. The tester's story on real servers, run once with each of the two as the forced leader, now keeps the count at 301.
-Of the third way, `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` and `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` were expected failures. The second now demands the refusal, and follows its advice. `norDoesItIfTheCommitsAreLeftOnAVoterOfTheForcedLog`, `aForcedLeaderWaitsWhileTheServerThatTheGroupMovedToHasWhatItLacks`, `soItDoesIfThatIsOneOfItsFiveVoters` and `soItDoesIfTheDrainedServerAcknowledgesBeforeASlowHolder` fail without this fix too. It has not been run on real servers.
+Of the third way, `noTrueReplicaStopsIfTheDirectoryIsDownWhenTheSidesMeet` and `aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` were expected failures. The second now demands the refusal, and follows its advice. `norDoesItIfTheCommitsAreLeftOnAVoterOfTheForcedLog`, `aForcedLeaderWaitsWhileTheServerThatTheGroupMovedToHasWhatItLacks`, `soItDoesIfThatIsOneOfItsFiveVoters` and `soItDoesIfTheDrainedServerAcknowledgesBeforeASlowHolder` fail without this fix too.
 
 **Review.** A tester of the second fix read it, and ran these on real servers, once each. Two runs without a force, under load, with drains, kills, pauses and cuts, and with three replicas and one, broke no promise and stopped no replica as a rival. Eight rightful forces of a group that had moved, from old copies or empty disks, with the directory sound or forced too, each started the group, which then committed. The forced pair behind a cut left the count at 301.
 In stories only, the tester showed the two cases of the third way. In one more, a second force beside a restarted replica of the forced pair elected nobody, as before this fix. But in one of two runs the true replica was still running after 75 seconds, and `status` said that the group would recover by itself. That force is now refused.
+
+**Review.** A tester of the third fix read it, and ran these on real servers with three replicas, once each unless it says otherwise. Every rightful force started its group: from old copies, from a copy and an empty disk, with the directory forced too, and again after the forced leader had been killed at once. No refusal or wait was without a way out. Each of the three in the operations guide worked, and the one that keeps the true commits kept all of them.
+**A part of the bug is left.** An old pair was forced behind a cut, the true side then confirmed three commits, and the third replica went back to a copy. If the server that the group had moved to was paused for 8 s when the sides met, the count fell from 302 to 1, twice of twice, with no further force. Without the pause, or without the force, the group waited. Those commits were confirmed after the force, so they are not what its operator gave up, though the guide warns against forcing while other servers run. A force that took in the directory as well let both sides serve, and a count fell from 301 to 1. The true servers kept their files each time.
+**The new advice can cost commits.** After a rightful force the floor stays old while the server that was left out is off or stopped. If that server returns, `status` reports two histories and advises switching the forced servers off, though they are serving. It does not say that this gives up all that they have confirmed. Following it took a count from 301 to 2.
+Also, `force-rejoin` reports success while the leader still waits, and a client that was started just then was closed for good. If the server that a leader waits for dies, `status` blames a gateway's network.
+The expected failures are `nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet` and `statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed`. Five replicas and slow holders were not tried on real servers.
+
+**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, what those confirm can be lost if the directory is forced too, or if one more of them goes back to an old copy and the rest are silent when the sides meet, so make sure that the missing servers are off before you force, and if `status` later reports two histories, know that switching the forced servers off gives up all that they have confirmed.

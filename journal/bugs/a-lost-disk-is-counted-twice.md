@@ -13,3 +13,6 @@ Reports: none. Harm: hang. State: fixed.
 **Cost.** One more small write for each leap of the clock, in a run that began with a new disk or a loss.
 
 **Test.** `DisksLostInTurnTest` failed before the fix. The seed passes, with the same faults.
+
+**Review.** A tester ran four rounds on three real stores and a gateway. In each, all were killed, and one store started first on an old snapshot and caught up. Up to half a second after it was ready, it was twice only killed with the others, and was not blamed again. Twice its volume was copied at that moment, and put back after 20 more commits, and that was noticed. No commit was lost. The old code was not run, and real starts may be too slow to meet the bug itself.
+Only read: the saved time is one that the store's clock has reached, and what it tells witnesses later bears a later time. So the fix hides no rollback, unless that clock goes back in a restart, and then only until another server has pulled it forward.

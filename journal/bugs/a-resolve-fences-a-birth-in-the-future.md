@@ -14,3 +14,5 @@ Once that was found, the answer waited for a time round, and the inquiry went on
 **Cost.** None.
 
 **Test.** `IdsBesideALostGroupTest.resolvingACommitWhoseIdClaimsALaterBirthMovesNoClock` failed before the fix, with a leap of 46 s. The seeds pass.
+
+**Review.** A tester ran the case on real servers, once. A raw client committed under an id that was born 50 s ahead, a restarted gateway resolved it while three of five stores were paused, and a group was added. With the old `Resolver` cluster time leapt by 27 s, and with the fix it did not. Nor did it without the pause, or for an unused id of that kind, which resolved as unknown. By reading, every other fence that a resolve or an adoption asks for comes after a check of the birth.

@@ -21,10 +21,12 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drained server goes back to an old copy, and is forced while the directory is out of its reach. */
 class RivalOfARecalledDrainTest {
     private static final String SHARE = "share2";
+    private static final String BUG = "journal/bugs/a-forced-old-replica-beats-a-recalled-one.md";
 
     private Scenario story = new Scenario(1, 4, 5);
     private List<SimulatedServer> rivals = List.of();
@@ -217,6 +219,28 @@ class RivalOfARecalledDrainTest {
         assertThat(addOne()).isEqualTo(before + 1);
     }
 
+    /** The group may wait or go on, but the commit that is at stake was confirmed after the force. */
+    @Test
+    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+    void nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet() {
+        List<Integer> old = forceAnOldPairThatAHolderLeads();
+        long before = addOne();
+        SimulatedServer third = story.cluster.server(old.get(2));
+        putBack(third);
+        third.start();
+        story.passMillis(2_000);
+
+        Runnable mend = story.cluster.network().partition(heirTo(old).host()::equals, host -> true);
+        heal.run();
+        story.passMillis(8_000);
+        mend.run();
+        story.passMillis(15_000);
+
+        if (serves()) {
+            assertThat(addOne()).isEqualTo(before + 1);
+        }
+    }
+
     @Test
     void soItDoesIfThatIsOneOfItsFiveVoters() {
         story = new Scenario(5, 15, 3);
@@ -265,6 +289,22 @@ class RivalOfARecalledDrainTest {
     }
 
     @Test
+    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+    void statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drain(old.subList(0, 1));
+        SimulatedServer heir = heirTo(old);
+        heir.cutPower();
+        startAndForce(old.subList(1, 3).stream().map(story.cluster::server).toList(), List.of(3));
+        story.passMillis(10_000);
+        rivals = List.of(heir);
+        assertNothingIsLostBy(heir::start);
+
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("To keep those commits, switch off"));
+    }
+
+    @Test
     void soItDoesIfTheDrainedServerAcknowledgesBeforeASlowHolder() {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
@@ -289,6 +329,11 @@ class RivalOfARecalledDrainTest {
         rivals = List.of(heir);
 
         assertNothingIsLostBy(heir::start);
+    }
+
+    private boolean serves() {
+        return status().groups().get(3).leader() != 0
+                && status().problems().stream().noneMatch(problem -> problem.contains("cannot reach groups [3]"));
     }
 
     private void assertTheForceIsRefused(int forced, int sound) {
