@@ -46,21 +46,31 @@ those two could not hear each other either, a clock leapt, and the view's gatewa
 That costs such an outcome 3 bytes more than its 11 for two groups, and a byte for each further one (two above group 127). An outcome in one group costs no more. With every commit in three groups, checkpoints of little but outcomes grew by two fifths. A block of the ledger now counts its real length, as one wide commit can overfill it.
 While half of the stores are away, a commit that spanned a lost group may now resolve as unknown until they return. Checkpoints and the message `Fenced` have changed.
 
-*What is left to try.* The developer of that fix broke it with the same story. If a call on the third side merely *reads* what the commit wrote there, and returns, the same view follows. The commit itself has then been reported to nobody, but it precedes the call that read it.
-That call uses only a healthy share and cannot wait, and the group that is left out cannot be reached. A gateway that is late cannot tell such a leap from its own delay. So the warning must come from that group itself.
-A call that writes over the commit does the same. On paper two sides are enough, if the group that is left out has a majority but still awaits the outcome. One try at a story of that showed no wrong view.
+*A call that reads such a commit.* The developer of that fix broke it with the same story. If a call on the third side merely *reads* what the commit wrote there, or writes over it, and returns, the same view followed. The commit itself has then been reported to nobody, but it precedes that call.
+The call uses only a healthy share and cannot wait for the group that is left out. A gateway that is late cannot tell such a leap from its own delay. So the word must come from that group itself, and it is a **floor** (`SharedCommits`):
 
-*An attempt* made both stories pass, and served the call on the healthy share. It had two rules:
+1. Leaders announce the time that their group has logged. 2.5 s after a leader has shared an attempt or a move with another group, its time is due. From then on the leader's answers name it as a floor beside each group that it had not heard to have logged it. A new leader names its group's last time at once, beside all groups. While an attempt is due and neither decided nor parked, the answers earn no trust.
+2. No view stops below the floor of one of its groups beside another, nor below the seal of a share that has moved.
+3. The answers also say with which groups something has been shared in the last 3.5 s. A lane that leaves out one of those holds its verdicts until that time is up, and goes only by answers that were asked for after the call had its outcome. A call that only reads also needs a round with all its groups.
 
-1. Leaders announce the time that their group has logged. Within 1.5 s of preparing or committing an attempt on several groups, a leader must have heard that every other group has logged its time. Else it names a side of those that have, or of itself alone while the attempt is undecided. A new leader owes that at once.
-2. Its answers say with which groups it has shared an attempt in the last 2.5 s. A lane that leaves out one of those holds its verdicts until that time is up. A call that only reads also needs a round with all its groups.
+A view then holds a commit that began after the reader returned only on an answer that was given after those 2.5 s. So that commit has the later time, or the floor takes the view past both.
+[floors.pml](../../verify/model/floors.pml) checks that with any times and delays, and fails with each of five planted faults. It leaves out parking and moves.
 
-A view then holds a commit that began after the reader returned only on an answer that was given after those 1.5 s, so it has the later time or there was a warning. This shows that a fix can keep promise 35.
-It was not kept, because it stalled views for 0.1 to 0.25 s where nothing was split, and so failed six stories of `BackToNormalTest`, `HandOverTest` and `LostGroupTest`. These are the likely causes, which were not traced, and what to try:
+A first attempt had the leader name a side instead. Views then stood still until a fresh round whenever a leader was new or a lost group returned, and six stories of `BackToNormalTest`, `HandOverTest` and `LostGroupTest` failed their limits by 0.1 to 0.25 s.
+A floor is a time that healthy views have passed already, so it needs no round, and those stories pass as they are.
 
-- A new leader warns until the others' next announcements. It could hold its answers back for those few ticks instead, which extends no trust.
-- When a lost group returns, the sides of the healthy ones widen, and every view waits for a fresh round. Only views with the returning group need one.
-- A share that moves took neither duty with it. Its new group could act as a new leader does. No story covers that.
+Floors cost a healthy cluster only bytes, in `Leading`, `Latest` and `Reached`. In the simulation, with three groups and four writers for 5 s:
+
+| | Without | With |
+|---|---|---|
+| Commits in one group, in two, and on a hot key | 3,953, 2,920 and 1,024 | the same |
+| Bytes between servers meanwhile | 10.20 MB | 10.21 MB |
+| The same in 10 idle seconds | 218 kB | 225 kB |
+| The age of views, with a store or a gateway that is 0.5 to 3 s late | 0.3 to 8.7 s | the same |
+| The longest call on a healthy share, when two of three stores are lost amid commits across groups | 2.0 s | 3.6 s |
+
+By the rules, that last pause can reach about 4 s, and a change of leader on a side begins it afresh. It recurs for every call if a gateway leaves out a group with which its side goes on committing through other gateways.
+A view with several groups also stands still for as long as one of them stays over 2.5 s behind another that commits across groups, or cannot park an attempt. Floors have not been run on real servers, and only their developer has tried to break them.
 
 **Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
@@ -80,7 +90,8 @@ A view with shares on both sides of a cut stands still at a gateway that hears b
 After all stores have restarted, nothing commits for 1.5 s. After a slow election, views wait for one more round. A hot key has no lag while any gateway lacks a majority, and a process whose view is old has its turns at the pace of its main session.
 
 **Test.** `EffectBeforeCauseTest` failed before the fix. `TimeRoundsTest` has the lane's rules. `HealedCutsTest` has the views' rules. In `OrderOfTimesTest`, the stories of lost disks, new stores, a rolling restart, a healed cut, the moment of healing, a gateway that cannot relay and a `resolve` on a third side each failed without their own rule.
-Four are expected to fail: times across a total cut and after a lost disk in one, and the view in two stories of a call that has read a commit of two sides. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
+So did three stories of a call that has read a commit of two sides, in one of which the share has moved. `SharedCommitsTest` has the leader's rules for floors.
+Two are expected to fail: times across a total cut, and after a lost disk in one. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
 Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
 
@@ -115,4 +126,4 @@ Links with long delays, lost disks in a cut and the case of `resolve` were not r
 **Review** of the groups in the ledger. A tester read the change, and made 1,800 commits on six real stores with a group on either half, a third of them in both groups. After a checkpoint, a replica of each group was rebuilt from an empty disk, all servers were killed and restarted, and the halves were split.
 Each half resolved 100 of 100 commits of its own group, and said *unknown* for 100 of 100 that spanned both. After the cut, all resolved as committed, and the checker found nothing. The split into three with a leap of a clock was run only in the simulation, and very wide commits were not run.
 
-**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though views hide the wrong order unless the cluster is split three ways and the earlier commit, which spanned two of the sides, was never confirmed but only read by another call.
+**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though no view shows the later commit without the earlier.

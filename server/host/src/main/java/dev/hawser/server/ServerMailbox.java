@@ -46,7 +46,8 @@ record ServerMailbox(
             timekeeper.onClockShown(from, shown);
         } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from, leading.group())) {
-                paths.onLeading(leading.group(), from, leading.term(), leading.settled(), leading.voters());
+                paths.onLeading(
+                        leading.group(), from, leading.term(), leading.settled(), leading.last(), leading.voters());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);
             }

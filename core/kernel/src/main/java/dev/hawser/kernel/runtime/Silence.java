@@ -91,6 +91,11 @@ public record Silence(long tickMicros, long probeMicros) {
         return 20 * tickMicros;
     }
 
+    /** Returns how long after a commit on several groups their leaders name it as a floor for views. One that hangs is parked before. */
+    public long floorMicros() {
+        return 25 * tickMicros;
+    }
+
     /** Returns how long a request is pursued, or a greeting awaited, before it fails. Several failovers fit into that. */
     public long patienceMicros() {
         return 50 * tickMicros;

@@ -66,8 +66,9 @@ public final class Paths implements Mesh {
      * A group's leader as last heard from.
      *
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
+     * @param last the group has logged this time, so whatever it validates from now on gets a later one
      */
-    public record Leader(int server, int term, long settled, List<Integer> voters, long heardAtMicros) {}
+    public record Leader(int server, int term, long settled, long last, List<Integer> voters, long heardAtMicros) {}
 
     /** Two servers that are both up, and of which one has not heard the other for seconds. The lower id is first. */
     public record Cut(int one, int other) {}
@@ -187,13 +188,13 @@ public final class Paths implements Mesh {
     }
 
     /** Takes a leader's announcement. Once a leader has fallen silent any other is believed, whatever its term. */
-    public void onLeading(int group, int server, int term, long settled, List<Integer> voters) {
+    public void onLeading(int group, int server, int term, long settled, long last, List<Integer> voters) {
         long now = monotonicMicros.getAsLong();
         Leader known = leaderOf(group);
         if (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros()) {
             return;
         }
-        group(group).leader = new Leader(server, term, settled, voters, now);
+        group(group).leader = new Leader(server, term, settled, last, voters, now);
         if (known == null || known.term() != term || known.server() != server) {
             leaderListeners.forEach(listener -> listener.accept(group));
         }

@@ -27,6 +27,7 @@ public sealed interface ToServer extends Message {
             int group,
             int term,
             long settled,
+            long last,
             long roundMicros,
             long loggedBytes,
             long era,
@@ -35,7 +36,11 @@ public sealed interface ToServer extends Message {
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
+            out.writeByte(1)
+                    .writeVarint(group)
+                    .writeVarint(term)
+                    .writeVarint(settled)
+                    .writeVarint(last);
             out.writeVarint(roundMicros).writeVarint(loggedBytes).writeLong(era).writeVarint(index);
             out.writeInts(voters);
         }
@@ -349,6 +354,7 @@ public sealed interface ToServer extends Message {
                 new Leading(
                         in.readInt(),
                         in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),

@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -47,7 +48,7 @@ class CutOffGatewayTest {
 
         scene.runMillis(1_000);
         scene.first.vote(done, new Vote.Committed(Scene.START));
-        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound, SideNews.NONE));
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound, SideNews.NONE, Floor.NONE));
         scene.runMillis(700);
 
         assertThat(process.isClosed()).isTrue();

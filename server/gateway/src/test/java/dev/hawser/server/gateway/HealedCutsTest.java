@@ -3,6 +3,7 @@ package dev.hawser.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToHub;
 import java.util.List;
@@ -57,6 +58,55 @@ class HealedCutsTest {
         scene.runMillis(250);
         assertThat(process.view).isLessThan(time);
         scene.runMillis(400);
+
+        assertThat(process.view).isGreaterThanOrEqualTo(time);
+    }
+
+    @Test
+    void aViewDoesNotStopBelowTheFloorOfOneOfItsGroupsBesideAnother() {
+        scene.second.highestStamp = scene.clock.now() + 1_000;
+        scene.runMillis(10);
+        scene.first.floor = new Floor(0, scene.first.commit(scene.yard, Scene.set("k", 1)), List.of());
+        scene.runMillis(200);
+
+        scene.second.highestStamp += 1_000;
+        long view = process.view;
+        scene.runMillis(500);
+        assertThat(process.view).isEqualTo(view);
+        scene.second.highestStamp = Long.MAX_VALUE;
+        scene.runMillis(200);
+
+        assertThat(process.counters(scene.yard)).isNotEmpty();
+    }
+
+    @Test
+    void norBelowTheSealOfAShareThatHasMoved() {
+        scene.second.highestStamp = scene.clock.now() + 1_000;
+        scene.runMillis(10);
+        scene.first.commit(scene.yard, Scene.set("k", 1));
+        scene.first.seal(scene.yard, scene.second);
+        scene.runMillis(200);
+
+        scene.second.highestStamp += 1_000;
+        long view = process.view;
+        scene.runMillis(500);
+        assertThat(process.view).isEqualTo(view);
+        scene.second.highestStamp = Long.MAX_VALUE;
+        scene.runMillis(200);
+
+        assertThat(process.counters(scene.yard)).isNotEmpty();
+    }
+
+    @Test
+    void anAnswerWithoutAFloorRenewsNoTrust() {
+        scene.first.floor = null;
+        scene.runMillis(1_000);
+
+        long time = scene.second.commit(scene.berth, Scene.set("k", 1));
+        scene.runMillis(500);
+        assertThat(process.view).isLessThan(time);
+        scene.first.floor = Floor.NONE;
+        scene.runMillis(200);
 
         assertThat(process.view).isGreaterThanOrEqualTo(time);
     }

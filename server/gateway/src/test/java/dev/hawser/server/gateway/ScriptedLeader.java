@@ -16,6 +16,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays one group's leader. It serves the feed, copies and latest times by itself, and leaves commits, votes and turns
@@ -55,6 +57,11 @@ final class ScriptedLeader {
 
     /** What its answers say of sides. */
     SideNews side = SideNews.NONE;
+
+    @Nullable
+    Floor floor = Floor.NONE;
+
+    List<Integer> holdTicks = List.of();
 
     /** How long its log takes for a batch. */
     long batchMicros = 0;
@@ -183,8 +190,8 @@ final class ScriptedLeader {
     private void answerLatest(long round) {
         toHub(
                 sharesByProposal.isEmpty()
-                        ? new ToHub.Latest(group, round, last, side)
-                        : new ToHub.Reached(group, round, side));
+                        ? new ToHub.Latest(group, round, last, side, floor, holdTicks)
+                        : new ToHub.Reached(group, round, side, floor));
     }
 
     private void log(long time, byte[] entries, Seal... seals) {
@@ -264,7 +271,7 @@ final class ScriptedLeader {
 
     private void announce() {
         if (up) {
-            scene.paths.onLeading(group, 10 + term, term, 0, voters);
+            scene.paths.onLeading(group, 10 + term, term, 0, 0, voters);
         }
     }
 }

@@ -212,6 +212,43 @@ class TimeRoundsTest {
         assertThat(other.take(ToProcess.Committed.class)).hasSize(1);
     }
 
+    @Test
+    void aVerdictIsHeldForAsLongAsItsSideAsksForAGroupThatIsLeftOut() {
+        scene.first.holdTicks = List.of(30, 10);
+        Attempt attempt = submitWithoutTheSecondGroup();
+
+        scene.first.vote(attempt, new Vote.Committed(scene.clock.now()));
+        scene.runMillis(850);
+        assertThat(process.take(ToProcess.Committed.class)).isEmpty();
+        scene.runMillis(200);
+
+        assertThat(process.take(ToProcess.Committed.class)).hasSize(1);
+    }
+
+    @Test
+    void aSideMustHaveAnsweredAfterTheCallHadItsOutcome() {
+        scene.silentStores.addAll(List.of(12, 13));
+        Attempt early = scene.submit(process, scene.yard);
+        Attempt late = scene.submit(process, scene.yard);
+        scene.runMillis(1_100);
+        scene.second.highestStamp = scene.clock.now();
+        scene.second.batchMicros = 1_000;
+        scene.runMillis(5);
+        long time = scene.clock.now();
+        scene.first.vote(early, new Vote.Committed(time));
+        scene.runMillis(50);
+
+        scene.first.hearing = false;
+        scene.first.vote(late, new Vote.Committed(time));
+        scene.second.highestStamp = Long.MAX_VALUE;
+        scene.runMillis(50);
+        assertThat(process.take(ToProcess.Committed.class)).hasSize(1);
+        scene.first.hearing = true;
+        scene.runMillis(200);
+
+        assertThat(process.take(ToProcess.Committed.class)).hasSize(1);
+    }
+
     /** Returns an attempt in the first group, once that has been sent. */
     private Attempt submitWithoutTheSecondGroup() {
         scene.first.voters = List.of(11);

@@ -8,6 +8,8 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.Shape;
@@ -18,6 +20,7 @@ import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -352,47 +355,112 @@ class OrderOfTimesTest {
 
     @Test
     void norIfTheEarlierCommitIsResolvedOnAThirdSide() {
-        assertThat(seenAfter((process, id) -> process.hawser().resolveAsync(id)))
+        assertThat(seenAfter(1_800, (process, id) -> process.hawser().resolveAsync(id)))
                 .doesNotContain(List.of(0L, 1L));
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
-    void norIfACallOnAThirdSideHasReadIt() {
+    /** By way of a gateway that is less late than the call is held, the leap reaches the second process's group in time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_800, 4_500})
+    void norIfACallOnAThirdSideHasReadIt(int lateMillis) {
         List<Outcome<?>> outcomes = new ArrayList<>();
 
-        List<List<Long>> seen = seenAfter((process, id) -> process.hawser()
-                .runAsync(tx -> process.share("share0").counter("n").get(tx))
-                .thenAccept(outcomes::add));
+        List<List<Long>> seen = seenAfter(
+                lateMillis,
+                (process, id) -> process.hawser()
+                        .runAsync(tx -> process.share("share0").counter("n").get(tx))
+                        .thenAccept(outcomes::add));
 
         assertThat(seen).doesNotContain(List.of(0L, 1L));
         assertThat(outcomes).singleElement().as("the healthy share is served").isInstanceOf(Outcome.Committed.class);
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
-    void norIfACallThereHasWrittenOverIt() {
+    @ParameterizedTest
+    @ValueSource(ints = {1_800, 4_500})
+    void norIfACallThereHasWrittenOverIt(int lateMillis) {
         List<Outcome<?>> outcomes = new ArrayList<>();
 
-        List<List<Long>> seen = seenAfter((process, id) -> process.hawser()
-                .runAsync(tx -> process.share("share0")
-                        .counter("n")
-                        .set(tx, 10 * process.share("share0").counter("n").get(tx)))
-                .thenAccept(outcomes::add));
+        List<List<Long>> seen = seenAfter(
+                lateMillis,
+                (process, id) -> process.hawser()
+                        .runAsync(tx -> process.share("share0")
+                                .counter("n")
+                                .set(
+                                        tx,
+                                        10
+                                                * process.share("share0")
+                                                        .counter("n")
+                                                        .get(tx)))
+                        .thenAccept(outcomes::add));
 
         assertThat(seen).doesNotContain(List.of(0L, 1L));
         assertThat(outcomes).singleElement().as("the healthy share is served").isInstanceOf(Outcome.Committed.class);
+    }
+
+    /** The commit is in the first store's group alone, and one of its two shares then moves to the third store's. */
+    @Test
+    void norIfACallHasReadItInAShareThatHasMovedThere() {
+        int lateMillis = 4_500;
+        SimulatedClient writer = connect(third, "share0", "share2");
+        int home = groupOf("share0");
+        story.await(writer.hawser().adminAsync("move", Json.write(Order.forMove("share0", groupOf("share2")))));
+        story.passMillis(2_000);
+        SimulatedServer between = addTwoStoresAndAGateway();
+        List<List<Long>> seen = watchAt(between);
+        SimulatedClient reader = connect(third, "share0");
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(lateMillis));
+        story.passMillis(2L * lateMillis + 400);
+        Runnable letItMove = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        story.await(writer.hawser().adminAsync("move", Json.write(Order.forMove("share0", home))));
+        story.passMillis(200);
+        commitUnconfirmed(writer, between);
+        letItMove.run();
+        story.cluster.await(
+                () -> reader.share("share0").counter("n").get(reader.hawser().snapshot()) == 1,
+                Micros.ofSeconds(1),
+                () -> "the commit is in the reader's view");
+        story.passMillis(600);
+        story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
+
+        Outcome<?> outcome = story.await(reader.hawser()
+                .runAsync(tx -> reader.share("share0").counter("n").get(tx)));
+        commit(second, "share1");
+        story.passMillis(4_200 + lateMillis);
+
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        assertThat(seen).doesNotContain(List.of(0L, 1L));
+    }
+
+    private int groupOf(String share) {
+        return Objects.requireNonNull(third.catalog().share(share)).group();
     }
 
     /** A commit is in the first and the third store's groups, and a process learns of it from the third, which has lost the first. */
-    private List<List<Long>> seenAfter(BiFunction<SimulatedClient, TransactionId, CompletableFuture<?>> learn) {
-        story.cluster.addServer(true, false).start();
-        story.cluster.addServer(true, false).start();
-        SimulatedServer between = addGateway();
+    private List<List<Long>> seenAfter(
+            int lateMillis, BiFunction<SimulatedClient, TransactionId, CompletableFuture<?>> learn) {
+        SimulatedServer between = addTwoStoresAndAGateway();
         List<List<Long>> seen = watchAt(between);
         SimulatedClient writer = connect(third, "share0", "share2");
-        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(1_800));
-        story.passMillis(4_000);
+        story.cluster.meshes().makeLate(between.id(), Micros.ofMillis(lateMillis));
+        story.passMillis(2L * lateMillis + 400);
+        TransactionId id = commitUnconfirmed(writer, between);
+        story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
+
+        story.cluster.await(
+                learn.apply(connect(third, "share0"), id), Micros.ofSeconds(11), "the call ends by its deadline");
+        commit(second, "share1");
+        story.passMillis(4_200 + lateMillis);
+        return seen;
+    }
+
+    private SimulatedServer addTwoStoresAndAGateway() {
+        story.cluster.addServer(true, false).start();
+        story.cluster.addServer(true, false).start();
+        return addGateway();
+    }
+
+    /** Cuts the first and the third store off from the others, and commits in both their shares after a leap. Nobody is told of it. */
+    private TransactionId commitUnconfirmed(SimulatedClient writer, SimulatedServer between) {
         loseWhatIsPassedOn();
         Set<String> two = Set.of(ahead.host(), third.host());
         Predicate<String> isOfTheRest =
@@ -412,13 +480,7 @@ class OrderOfTimesTest {
             writer.share("share2").counter("n").add(tx, 1);
         });
         story.passMillis(50);
-        story.cluster.network().partition(ahead.host()::equals, third.host()::equals);
-
-        story.cluster.await(
-                learn.apply(connect(third, "share0"), id), Micros.ofSeconds(11), "the call ends by its deadline");
-        commit(second, "share1");
-        story.passMillis(6_000);
-        return seen;
+        return id;
     }
 
     @Test

@@ -56,7 +56,7 @@ final class FrameMaker {
         if (capture == null) {
             return null;
         }
-        HealedCuts.Range allowed = healedCuts.nextViews();
+        HealedCuts.Range allowed = healedCuts.nextViews(view);
         capture.keepWithin(allowed.lowest(), allowed.highest());
         boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
         if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {

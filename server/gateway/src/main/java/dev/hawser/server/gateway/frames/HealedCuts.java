@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.frames;
 
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.SideNews;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
  * Takes one session's view across the times of a partition in one step.
  *
  * <p>The commits on the two sides of a cut may have times against their order in real time, so a view among them could hold a later one
- * without an earlier one. Three rules prevent that.
+ * without an earlier one. Four rules prevent that.
  *
  * <ul>
  *   <li>A view stands still while one of its groups warns of a {@code Side} that leaves out another of them.
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  *       lane warns before it goes on. A view holds only commits that were logged while all its groups were trusted.
  *   <li>When a warning has ended or changed, or may have come and gone unseen, the next view must pass the answers of all the session's groups to a round that began
  *       after that. It then holds all that was confirmed during the cut.
+ *   <li>No view stops below the {@link Floor} of one of its groups beside another, or below the seal of a share that has moved.
  * </ul>
  */
 final class HealedCuts {
@@ -37,14 +39,15 @@ final class HealedCuts {
     }
 
     /** It must be read after the closed times. */
-    Range nextViews() {
+    Range nextViews(long view) {
         GroupProgress[] groups = open.groups();
         long highest = highestView(groups);
         if (areApart(groups)) {
             return Range.NONE;
         }
         awaitedRound = roundAtNewSide(groups);
-        return new Range(awaitedRound > passedRound ? latestAfter(open, awaitedRound) : 0, highest);
+        long floor = Math.max(floorAbove(view, groups), open.sealTime());
+        return new Range(Math.max(floor, awaitedRound > passedRound ? latestAfter(open, awaitedRound) : 0), highest);
     }
 
     /** Returns the views at which the shares may join the open ones. It must be read after the closed times of both. */
@@ -57,8 +60,8 @@ final class HealedCuts {
             return Range.NONE;
         }
         long round = roundAtNewSide(groups);
-        return new Range(
-                Math.max(latestAfter(joining, round), round > passedRound ? latestAfter(open, round) : 0), highest);
+        long fresh = Math.max(latestAfter(joining, round), round > passedRound ? latestAfter(open, round) : 0);
+        return new Range(Math.max(fresh, Math.max(floorAbove(0, groups), open.sealTime())), highest);
     }
 
     /** Notes a frame that has kept to the {@link #nextViews}. */
@@ -86,6 +89,20 @@ final class HealedCuts {
         if (routes.loop().nowMicros() > trustEndMicros) {
             for (GroupProgress group : groups) {
                 highest = Math.min(highest, group.latestHeardBy(trustEndMicros));
+            }
+        }
+        return highest;
+    }
+
+    /** Returns the highest floor among the groups, or anything up to the view if that has passed them all. */
+    private static long floorAbove(long view, GroupProgress[] groups) {
+        long highest = 0;
+        for (GroupProgress group : groups) {
+            Floor floor = group.floor();
+            if (floor.high() > view) {
+                for (GroupProgress other : groups) {
+                    highest = Math.max(highest, other.equals(group) ? 0 : floor.beside(other.group()));
+                }
             }
         }
         return highest;

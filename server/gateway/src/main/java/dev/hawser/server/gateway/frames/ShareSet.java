@@ -123,6 +123,11 @@ final class ShareSet {
         return Capture.closedTimeOf(shares());
     }
 
+    /** Returns a time that lies below no seal of these shares, or 0 if there are no shares. */
+    long sealTime() {
+        return size() > 0 ? sealTime : 0;
+    }
+
     /** Returns the share with the lowest closed time. There must be one. */
     ShareTap hindmost() {
         ShareTap hindmost = shares()[0].tap();
@@ -139,7 +144,7 @@ final class ShareSet {
 
     /** Returns a round such that the view holds every commit to these shares confirmed before the round began. */
     long roundPassedBy(long view) {
-        long round = view < sealTime && size() > 0 ? 0 : Long.MAX_VALUE;
+        long round = view < sealTime() ? 0 : Long.MAX_VALUE;
         for (GroupProgress group : groups()) {
             round = Math.min(round, group.roundPassedBy(view));
         }

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.hub;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.SideNews;
 import java.util.ArrayDeque;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** How far this gateway has got with one group. The hub writes it, and any thread may read it. */
 public final class GroupProgress {
@@ -38,6 +41,8 @@ public final class GroupProgress {
     private volatile long sideAskedAtMicros = Long.MIN_VALUE;
     private volatile SideNews side = SideNews.NONE;
     private volatile long roundAtNewSide;
+    private volatile Floor floor = Floor.NONE;
+    private volatile List<Integer> holdTicks = List.of();
     private volatile long highestAskedRound;
     private long highestHeardRound;
     private long fedAtMicros;
@@ -78,6 +83,7 @@ public final class GroupProgress {
         fed = Bookmark.none(group);
         closed = ClosedTimes.NONE;
         answers = new RoundAnswer[0];
+        floor = Floor.NONE;
         feedStalled = false;
         wanted.set(0);
     }
@@ -127,19 +133,19 @@ public final class GroupProgress {
     }
 
     /**
-     * Takes what an answer says of sides, unless later answers have overtaken it. It must precede the taking of the answer.
+     * Takes what an answer says of sides, unless later answers have overtaken it. Only one with a floor renews the trust. It must precede the taking of the answer.
      *
      * @param trustedFromMicros when the oldest question was asked whose answer is still trusted
      */
-    void takeSide(long answeredRound, SideNews news, long round, long trustedFromMicros) {
-        if (answeredRound < highestHeardRound) {
-            return;
+    void takeSide(long answeredRound, SideNews news, @Nullable Floor newFloor, long round, long trustedFromMicros) {
+        if (answeredRound >= highestHeardRound) {
+            if (!news.equals(side) && mayBeOnASide(trustedFromMicros)) {
+                roundAtNewSide = round;
+            }
+            side = news;
         }
-        if (!news.equals(side) && mayBeOnASide(trustedFromMicros)) {
-            roundAtNewSide = round;
-        }
-        side = news;
-        while (!questions.isEmpty() && questions.element().round <= answeredRound) {
+        while (newFloor != null && !questions.isEmpty() && questions.element().round <= answeredRound) {
+            floor = newFloor;
             sideAskedAtMicros = questions.remove().askedAtMicros;
         }
     }
@@ -154,7 +160,7 @@ public final class GroupProgress {
         return !side.groups().isEmpty() || sideAskedAtMicros < trustedFromMicros;
     }
 
-    /** Returns a moment after which the group has said what {@link #side} returns. It must be read before that. */
+    /** Returns a moment after which the group has said what {@link #side} and {@link #floor} return. It must be read before those. */
     public long sideAskedAtMicros() {
         return sideAskedAtMicros;
     }
@@ -162,6 +168,19 @@ public final class GroupProgress {
     /** It must be read before {@link #roundAtNewSide}. */
     public SideNews side() {
         return side;
+    }
+
+    public Floor floor() {
+        return floor;
+    }
+
+    /** Returns how long a lane must hold its verdicts if it goes on with only these groups. It must be read after {@link #hasAnsweredAfter}. */
+    public int holdTicksOn(List<Integer> groups) {
+        List<Integer> ticks = holdTicks;
+        return IntStream.range(0, ticks.size())
+                .filter(index -> !groups.contains(index + 1))
+                .map(ticks::get)
+                .reduce(0, Math::max);
     }
 
     /** Returns the last round that had begun when a side that the group may have been on last ended or changed, or 0. */
@@ -246,12 +265,13 @@ public final class GroupProgress {
         }
     }
 
-    void answered(long round, long time, long nowMicros) {
+    void answered(long round, long time, List<Integer> newHoldTicks, long nowMicros) {
         RoundAnswer[] before = answers;
         if (before.length == 0 || round > before[0].round) {
             var after = new RoundAnswer[Math.min(before.length + 1, ANSWERS_KEPT)];
             after[0] = new RoundAnswer(round, time, nowMicros);
             System.arraycopy(before, 0, after, 1, after.length - 1);
+            holdTicks = newHoldTicks;
             answers = after;
         }
     }

@@ -89,6 +89,17 @@ final class Side {
     }
 
     /**
+     * Returns how long a call must wait before it is confirmed, once the groups {@link #havePassed} its time. It may have read a commit that
+     * one of them shares with a group that is left out, and only that group's own leader can name it as a floor for the views.
+     */
+    int holdTicks() {
+        List<Integer> groups = groups();
+        return groups.stream()
+                .mapToInt(group -> routes.hub().progress(group).holdTicksOn(groups))
+                .reduce(0, Math::max);
+    }
+
+    /**
      * A group may be left out only for the sake of one that can live without the missing stores. Any other that is still heard shows that
      * there is a way to those, and the lane waits for that. So no group is ever left out where each has a replica on every store.
      */

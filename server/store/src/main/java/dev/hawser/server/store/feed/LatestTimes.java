@@ -7,6 +7,7 @@ import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,12 +20,12 @@ import java.util.Map;
  * time. So an answer waits until the writers that were prepared at the question are decided or parked.
  *
  * <p>The answers also pass on the warnings of lanes that lack a majority of the stores, so that no view goes on with this group and one
- * that such a lane leaves out.
+ * that such a lane leaves out. And they name the floor of the group's {@link SharedCommits}.
  */
 public final class LatestTimes {
     private static final int MAX_WAITING = 4096;
 
-    private record Question(int server, long round, long highestProposal) {}
+    private record Question(int server, long round, long highestProposal, long confirmedAtMicros) {}
 
     /** What is left of it is counted in ticks, so that a leap of the clock ends no warning. */
     private record Warning(List<Integer> side, long microsLeft) {}
@@ -33,11 +34,13 @@ public final class LatestTimes {
     private final GroupState state;
     private final Deque<Question> waiting = new ArrayDeque<>();
     private final Map<Mailbox, Warning> warnings = new LinkedHashMap<>();
+    private final SharedCommits shared;
     private SideNews side;
 
     public LatestTimes(GroupContext context, GroupState state) {
         this.context = context;
         this.state = state;
+        shared = new SharedCommits(context, state);
         side = new SideNews(List.of(), state.index());
     }
 
@@ -50,10 +53,18 @@ public final class LatestTimes {
             }
         }
         if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Question(server, round, highestProposal));
+            waiting.add(new Question(server, round, highestProposal, context.nowMicros()));
         }
         if (state.last() - state.closed().lowest() > context.paths().silence().tickMicros() / 2) {
-            context.sendToHub(server, new ToHub.Reached(context.group(), round, side));
+            context.sendToHub(
+                    server, new ToHub.Reached(context.group(), round, side, shared.floorAsOf(context.nowMicros())));
+        }
+    }
+
+    /** Takes the groups with which a batch has shared something. It must precede any message that tells of the batch. */
+    public void onShared(BitSet partners) {
+        if (!partners.isEmpty()) {
+            shared.onShared(partners);
         }
     }
 
@@ -68,7 +79,14 @@ public final class LatestTimes {
                 return false;
             }
             context.sendToHub(
-                    question.server(), new ToHub.Latest(context.group(), question.round(), state.last(), side));
+                    question.server(),
+                    new ToHub.Latest(
+                            context.group(),
+                            question.round(),
+                            state.last(),
+                            side,
+                            shared.floorAsOf(question.confirmedAtMicros()),
+                            shared.holdTicks()));
             return true;
         });
     }
@@ -87,6 +105,7 @@ public final class LatestTimes {
         warnings.replaceAll((lane, warning) -> new Warning(warning.side, warning.microsLeft - tickMicros));
         warnings.values().removeIf(warning -> warning.microsLeft <= 0);
         updateSide();
+        shared.tick();
     }
 
     private void updateSide() {

@@ -27,7 +27,7 @@ import dev.hawser.server.store.log.FeedStep;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.log.Rehearsal;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +74,7 @@ public final class Applier {
     private final ClosedTimes closedBefore;
     private final ByteWriter feed;
     private final List<Seal> seals = new ArrayList<>(0);
+    private final BitSet partners = new BitSet(0);
     private final List<Integer> deletedNow = new ArrayList<>(0);
 
     private Applier(GroupState state, Batch batch) {
@@ -90,8 +91,9 @@ public final class Applier {
      * What a batch came to.
      *
      * @param votes for each command, the group's vote; null for an attempt that waits, and for other commands
+     * @param partners the groups of the attempts on several that it has prepared or committed, and those to or from which a share has moved
      */
-    public record Result(List<@Nullable Vote> votes, FeedStep step) {}
+    public record Result(List<@Nullable Vote> votes, FeedStep step, BitSet partners) {}
 
     public static Result apply(GroupState state, long index, Batch batch) {
         invariant(index > state.index, "batch %s follows %s", index, state.index);
@@ -108,7 +110,7 @@ public final class Applier {
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
-        return new Result(votes, step);
+        return new Result(votes, step, applier.partners);
     }
 
     private @Nullable Vote apply(Command command) {
@@ -153,9 +155,13 @@ public final class Applier {
             }
         } else if (command instanceof Command.TakePiece take) {
             state.moves.take(take.piece());
+            if (take.piece().sealed()) {
+                notePartner(take.piece().cutAt().group());
+            }
         } else if (command instanceof Command.SealShare seal) {
             Optional.ofNullable(state.moves.seal(seal.share(), seal.move(), seal.target()))
                     .ifPresent(seals::add);
+            notePartner(seal.target());
         } else if (command instanceof Command.KeepShare keep) {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
@@ -190,7 +196,7 @@ public final class Applier {
             return obstacle.passing() && command.mayWait() ? null : deny(AttemptId.of(attempt), obstacle.denial());
         }
         if (command.groups().size() > 1) {
-            state.highestPartner = Math.max(state.highestPartner, Collections.max(command.groups()));
+            command.groups().forEach(this::notePartner);
         }
         if (!command.leavesMarks()) {
             // This is the attempt's only group, or the last to vote, so its yes is the decision.
@@ -214,6 +220,11 @@ public final class Applier {
         var prepared = new Prepared(command.groups(), attempt, proposal);
         state.undecided.add(prepared);
         return prepared.vote();
+    }
+
+    private void notePartner(int group) {
+        state.highestPartner = Math.max(state.highestPartner, group);
+        partners.set(group);
     }
 
     private boolean mayUseItsId(Command.Validate command) {
@@ -247,6 +258,8 @@ public final class Applier {
         }
         long earliest = prepared.earliestTime();
         invariant(time >= earliest, "a commit at %s lies below its earliest time %s", time, earliest);
+        prepared.raiseTo(time);
+        prepared.groups().forEach(this::notePartner);
         // Even a group that was only read does this, so that whoever overwrites those reads commits later.
         state.last = Math.max(state.last, time);
         Attempt attempt = prepared.attempt();

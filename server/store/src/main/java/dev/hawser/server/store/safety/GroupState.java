@@ -120,7 +120,7 @@ public final class GroupState {
         return undecided.belowAll(last);
     }
 
-    /** Returns the highest group that this one has shared an attempt with. */
+    /** Returns the highest group that this one has shared an attempt or a move with. */
     public int highestPartner() {
         return highestPartner;
     }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
@@ -37,7 +38,8 @@ class LatestTimesTest {
         assertThat(answers).isEmpty();
 
         apply(new Command.Commit(AttemptId.of(move), COMMIT_TIME));
-        assertThat(answers).containsExactly(new ToHub.Latest(1, ROUND, COMMIT_TIME, SideNews.NONE));
+        assertThat(answers)
+                .containsExactly(new ToHub.Latest(1, ROUND, COMMIT_TIME, SideNews.NONE, Floor.NONE, List.of()));
     }
 
     @Test
