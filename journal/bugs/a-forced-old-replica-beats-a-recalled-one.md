@@ -43,6 +43,6 @@ In stories only, the tester showed the two cases of the third way. In one more, 
 **A part of the bug is left.** An old pair was forced behind a cut, the true side then confirmed three commits, and the third replica went back to a copy. If the server that the group had moved to was paused for 8 s when the sides met, the count fell from 302 to 1, twice of twice, with no further force. Without the pause, or without the force, the group waited. Those commits were confirmed after the force, so they are not what its operator gave up, though the guide warns against forcing while other servers run. A force that took in the directory as well let both sides serve, and a count fell from 301 to 1. The true servers kept their files each time.
 **The new advice can cost commits.** After a rightful force the floor stays old while the server that was left out is off or stopped. If that server returns, `status` reports two histories and advises switching the forced servers off, though they are serving. It does not say that this gives up all that they have confirmed. Following it took a count from 301 to 2.
 Also, `force-rejoin` reports success while the leader still waits, and a client that was started just then was closed for good. If the server that a leader waits for dies, `status` blames a gateway's network.
-The expected failures are `nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet` and `statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed`. Five replicas and slow holders were not tried on real servers.
+The expected failure is `nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet`. The advice and the early success [have been mended](status-advises-giving-up-a-rightful-force.md). Five replicas and slow holders were not tried on real servers.
 
-**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, what those confirm can be lost if the directory is forced too, or if one more of them goes back to an old copy and the rest are silent when the sides meet, so make sure that the missing servers are off before you force, and if `status` later reports two histories, know that switching the forced servers off gives up all that they have confirmed.
+**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, what those confirm can be lost if the directory is forced too, or if one more of them goes back to an old copy and the rest are silent when the sides meet, so make sure that the missing servers are off before you force.

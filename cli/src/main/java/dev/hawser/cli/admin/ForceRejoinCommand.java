@@ -33,7 +33,7 @@ public final class ForceRejoinCommand extends ChangeCommand {
     boolean isFinished(ClusterStatus status) {
         return status.groups().stream()
                 .filter(each -> group == null || each.group() == group)
-                .allMatch(each -> each.leader() != 0);
+                .allMatch(status::serves);
     }
 
     @Override

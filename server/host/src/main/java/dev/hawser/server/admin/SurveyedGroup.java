@@ -111,7 +111,7 @@ final class SurveyedGroup {
         }
         ReplicaReport rival = best.get();
         // A leader waits only if the group has moved, and knows no more of the other logs than where they end.
-        if (leader != 0 && rival.status().electors().containsAll(entry.holders())) {
+        if (leader != 0 && (rival.isCleared() || rival.status().electors().containsAll(entry.holders()))) {
             return Optional.empty();
         }
         List<Integer> passedOver = serversWhere(replica -> rival.gaps().passOver(entry.floor(), lastOf(replica))
@@ -123,9 +123,17 @@ final class SurveyedGroup {
                 && !passedOver.contains(replica.outage().server()));
         return Optional.of(
                 ("group %d has two histories: an earlier force has made servers %s go on without confirmed commits that"
-                                + " servers %s have. To keep those commits, switch off servers %2$s before you force the group, and save their folders."
-                                + " See 'When a group has two histories' in docs/operations.md")
+                                + " servers %s have. Only one side's commits can be kept, and the forced side may have confirmed some"
+                                + " since. Save the folders of all these servers, and see 'When a group has two histories' in docs/operations.md")
                         .formatted(entry.number(), forced, passedOver));
+    }
+
+    private boolean isHeldUp() {
+        ReplicaReport leading = byServer.get(leader);
+        return leading != null
+                && entry.number() != Directory.GROUP
+                && !leading.isCleared()
+                && leading.gaps().cover(entry.floor());
     }
 
     private List<Integer> serversWhere(Predicate<ReplicaReport> test) {
@@ -216,7 +224,16 @@ final class SurveyedGroup {
     /** Says what is unavailable and what recovery needs, if the group has no leader, or one that waits for an operator. */
     Optional<String> trouble() {
         Optional<String> rivalry = rivalry();
-        if (leader != 0 || rivalry.isPresent()) {
+        if (rivalry.isEmpty() && isHeldUp()) {
+            return Optional.of(
+                    ("group %d has a forced leader that does not serve until it has asked servers %s for commits that it"
+                                    + " lacks. If this lasts, see 'When a group has two histories' in docs/operations.md")
+                            .formatted(
+                                    entry.number(),
+                                    entry.holders().stream()
+                                            .filter(server -> server != leader)
+                                            .toList()));
+        } else if (leader != 0 || rivalry.isPresent()) {
             return rivalry;
         }
         List<Integer> incomplete = entry.holders().stream()

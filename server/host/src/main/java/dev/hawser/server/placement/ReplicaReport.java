@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param overdueIndex an index that was committed so long ago that a replica which lacks it is far behind
  * @param outage what an order to force the replica must name
  * @param gaps what earlier forces have made its log skip
+ * @param isCleared whether it leads, and has found no reason to wait for its group's other servers
  */
 public record ReplicaReport(
         int group,
@@ -19,4 +20,5 @@ public record ReplicaReport(
         long overdueIndex,
         Outage outage,
         Gaps gaps,
+        boolean isCleared,
         @Nullable GroupReport store) {}

@@ -58,6 +58,7 @@ final class ReplicaSupervisor {
     private long outageId;
     private long doubtedAtMicros;
     private int doubtedTerm;
+    private int clearedTerm;
     private int handOvers;
     private int lastLeader;
     private int lastLeadersTerm;
@@ -91,7 +92,14 @@ final class ReplicaSupervisor {
     ReplicaReport report(long overdueIndex) {
         int self = control.self();
         var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce());
-        return new ReplicaReport(group, replica.status(), overdueIndex, outage, replica.gaps(), service.report());
+        return new ReplicaReport(
+                group,
+                replica.status(),
+                overdueIndex,
+                outage,
+                replica.gaps(),
+                leads(replica.status(), clearedTerm),
+                service.report());
     }
 
     boolean reaches(Position position) {
@@ -213,6 +221,7 @@ final class ReplicaSupervisor {
             }
             return;
         }
+        clearedTerm = 0;
         if (isInDoubtBy(directory)) {
             checking.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
@@ -222,6 +231,7 @@ final class ReplicaSupervisor {
         if (awaitsHoldersIn(directory)) {
             return;
         }
+        clearedTerm = status.term();
         if (service.awaitsDirectory()) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 // This group and the directory may have lost the same move, of which then only its target knows.

@@ -289,7 +289,6 @@ class RivalOfARecalledDrainTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed() {
         story = new Scenario(3, 9, 3);
         List<Integer> old = status().groups().get(3).wanted();
@@ -301,7 +300,36 @@ class RivalOfARecalledDrainTest {
         rivals = List.of(heir);
         assertNothingIsLostBy(heir::start);
 
-        assertThat(status().problems()).noneMatch(problem -> problem.contains("To keep those commits, switch off"));
+        assertThat(status().problems()).noneMatch(problem -> problem.contains("two histories"));
+        assertThat(status().problems()).anyMatch(problem -> problem.contains("has stopped"));
+    }
+
+    /** The command waits for this before it tells the operator to restart the applications. */
+    @Test
+    void statusSaysThatTheGroupServesOnlyOnceItsForcedLeaderHasAskedTheOthers() {
+        story = new Scenario(3, 9, 3);
+        List<Integer> old = status().groups().get(3).wanted();
+        drain(old.subList(0, 1));
+        heirTo(old).cutPower();
+        for (int id : old.subList(1, 3)) {
+            story.cluster.server(id).swapDisk(copies.get(id - 1));
+            story.cluster.server(id).start();
+        }
+        story.gateway().start();
+        story.passMillis(3_000);
+        admin("force-rejoin", Order.forGroup(3));
+
+        ClusterStatus status = status();
+        for (int looks = 0; looks < 70 && status.groups().get(3).leader() == 0; looks++) {
+            story.passMillis(100);
+            status = status();
+        }
+        assertThat(status.problems()).anyMatch(problem -> problem.startsWith("group 3 has a forced leader"));
+        assertThat(status.serves(status.groups().get(3))).isFalse();
+
+        story.passMillis(7_000);
+        status = status();
+        assertThat(status.serves(status.groups().get(3))).isTrue();
     }
 
     @Test
