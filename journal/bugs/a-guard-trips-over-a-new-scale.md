@@ -2,20 +2,24 @@
 
 Reports: none. Harm: wrong answer. State: partly fixed.
 
-**Found by** a tester of [an earlier fix](a-typescript-guard-trips-over-a-stored-null.md). Its developer found the case that is left.
+**Found by** a tester of [an earlier fix](a-typescript-guard-trips-over-a-stored-null.md). Its developer found the case of whole numbers, and another tester suggested the cure for it.
 
-**How it showed.** Just after the other language had stored an equal value, 10 of 10 guards on a nested record that had been read failed, in both clients. So did 19 of 20 Java guards on the float 12.3.
+**How it showed.** Just after the other language had stored an equal value, 10 of 10 guards on a nested record that had been read failed, in both clients. So did 19 of 20 Java guards on the float 12.3, and an old program's guard for 5 just after a newer one had stored 5.00.
 
-**Cause.** A leader compares bytes. A guard on a value with several forms must therefore read its key, but only one on a built record did.
+**Cause.** A leader compares bytes. The client allowed for another form only if its copy showed that already, or if the guard was on a built record.
 
-**Fix.** Any record in a guard makes it read its key, and in Java any float or decimal does.
+**Fix.** Any record in a guard makes it read its key, and in Java any float or decimal does. Guards on other numbers stay blind. If a leader denies one, nothing was written, so the Java client waits for a view that is as fresh as the denial, and judges the guard there as it reads it (`GuardCheck`). The body runs again only if the guard then holds.
 
-*What is left.* A whole number has other forms too, once a newer program has widened it to `BigDecimal` and stores 5.00. An old program's guard for 5 holds if its copy shows that, and fails if it does not yet. Reading the key for every guard on a number would cure it, and would end the promise that such guards cause no conflicts. A leader that compares numbers by their value would too, but servers treat values as opaque. Neither was built.
+*What is left.*
 
-**Cost.** Such updates can conflict with a change to another field.
+- **A view that lags.** If no fresh view comes within a second and two round trips, or by the deadline, or if the share has left the view, the leader's word stands. The client cannot tell a true guard from a false one then. Refusing the call as `STALE_VIEW` would never be wrong, but no false guard on a number would be reported as such while a view lags, so that was not chosen. For the same reason, guards on floats and decimals go on reading their keys, which is right whatever the view does.
+- **A guard that turns false** between the denial and the fresh view ends the call, though it held when it was denied. It has not held throughout, but the run's reads are not checked again.
+- **TypeScript** has no such check. It reads a `Decimal` as [no number](a-widened-number-in-typescript.md), so a guard for 5 fails on 5.00 whatever its copy shows. It has this fault for one number: a guard for 0 holds for Java's `-0.0` only if its copy shows that already.
 
-**Test.** `VersionsTest.andOneOnARecordOrAListOfRecordsThatWasRead`, `andOneOnAFloat`, and "so does a guard on a nested record that was read" in `stale-copies.test.ts`, failed before. `aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow` is expected to fail.
+**Cost.** Updates whose guards read their key can conflict with a change to another field. A false Java guard on another number is reported with the next fresh frame: on three servers in one process, after a median of 100 ms, also on a hot key, where one on a string took 11 ms. If the number has the expected value again by then, the body runs again.
 
-**For users.** An old program's guard on a number can fail wrongly if a newer one, which has widened the field to `BigDecimal`, has just stored that same number as a decimal, such as 5.00 for 5.
+**Test.** `VersionsTest.andOneOnARecordOrAListOfRecordsThatWasRead`, `andOneOnAFloat`, `andOneOnADecimal`, "so does a guard on a nested record that was read" in `stale-copies.test.ts`, `GuardOnANumberTest` and the simulation's `WidenedNumberTest` failed before. `GuardOnANumberTest.aTrueGuardHoldsHoweverLateTheViewShowsItsScale` and "a denied guard for 0 awaits a fresh view" in `stale-copies.test.ts` are expected to fail.
 
-**Review.** A tester ran the first cases again on real processes, with a link of 15 ms. In both clients all 240 true guards on nested records committed, and all 80 false ones failed. All 60 guards on floats committed. A guard on a `BigDecimal` failed 20 of 20 times just after the whole number had been stored, and none since decimals read their key. The cost shows in plain programs: beside eight blind writers of another field, a Java guard on a float ran twice each time, and those writers fell from about 950 to about 300 commits a second. The argument for what is left does not show that no fix is possible. After a guard on a number has failed, nothing is written, so the client could wait for its copy to catch up, and run the body again if the guard then holds as read. That would leave true guards blind. It has not been tried.
+**Review.** A tester ran the first cases again on real processes, with a link of 15 ms. In both clients all 240 true guards on nested records committed, and all 80 false ones failed. All 60 guards on floats committed. A guard on a `BigDecimal` failed 20 of 20 times just after the whole number had been stored, and none since decimals read their key. The cost shows in plain programs: beside eight blind writers of another field, a Java guard on a float ran twice each time, and those writers fell from about 950 to about 300 commits a second. That was before the check on a fresh view, which no second person has tested.
+
+**For users.** A guard on a number can fail wrongly just after another program has stored that number in another form: in Java (5.00 for 5) if the view takes over a second, or the rest of the deadline, to show it, and in TypeScript if the guard is for 0 and Java has stored `-0.0`.

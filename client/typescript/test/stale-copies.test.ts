@@ -100,6 +100,24 @@ test('an open does not take the answer to an earlier one for current', async () 
   expect(onOpen).toHaveBeenCalled();
 });
 
+// This is still open. See journal/bugs/a-guard-trips-over-a-new-scale.md.
+test.fails(
+  'a denied guard for 0 awaits a fresh view, which may show a negative zero that Java has stored',
+  async () => {
+    const GUARD_FAILED = 5;
+    const { gateway, hawser, shares } = await ScriptedGateway.start();
+    const slots = shares[0]!.map<{ port: string; tilt: number }>('slots');
+    const body = vi.fn((tx: Transaction) => slots.update(tx, 'a', { set: { port: 'Hull' }, onlyIf: { tilt: 0 } }));
+    const onEnd = vi.fn();
+    void hawser.tryTransact(body).then(onEnd);
+    await pass(0);
+
+    await gateway.deny(body.mock.calls[0]![0].id, 'a', 7, GUARD_FAILED);
+
+    expect(onEnd).not.toHaveBeenCalled();
+  },
+);
+
 describe('a wait for a change', () => {
   async function startWaiting() {
     const { gateway, hawser, yard } = await ScriptedGateway.start();

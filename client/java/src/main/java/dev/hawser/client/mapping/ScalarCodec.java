@@ -115,7 +115,7 @@ record ScalarCodec(
         return isReplaced.test(value) ? Slice.of(Values.ofLong(0)) : value;
     }
 
-    private static boolean isNumber(Slice value) {
+    static boolean isNumber(Slice value) {
         return Tag.INTEGER.marks(value) || Tag.FLOAT.marks(value) || Tag.DECIMAL.marks(value);
     }
 

@@ -11,11 +11,13 @@ import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one run of a transaction reads, guards and writes in one share. Reads see its own writes. For one thread. */
@@ -24,6 +26,7 @@ public final class ShareWriter implements ShareReader {
     private final Consumer<Key> onDoubt;
     private final ReadSet reads;
     private final List<Guard> guards = new ArrayList<>(0);
+    private final Map<Key, Predicate<ShareCopy>> numberGuards = new LinkedHashMap<>(0);
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, List<Write>> writesByKey = new HashMap<>();
 
@@ -96,6 +99,15 @@ public final class ShareWriter implements ShareReader {
     /** Adds a guard, which the leader checks against the state before all of this transaction's writes. */
     public void guard(Guard guard) {
         guards.add(guard);
+    }
+
+    /** Notes that the key's guard is on a number, which has several stored forms, and how to judge it on a later copy. */
+    public void noteNumberGuard(Key key, Predicate<ShareCopy> holdsIn) {
+        numberGuards.put(key, holdsIn);
+    }
+
+    public Map<Key, Predicate<ShareCopy>> numberGuards() {
+        return numberGuards;
     }
 
     public void write(Write write) {

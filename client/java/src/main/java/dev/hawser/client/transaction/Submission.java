@@ -36,6 +36,8 @@ final class Submission {
     final List<ShareKey> onlyRead = new ArrayList<>(0);
     final List<ShareKey> onlyWritten = new ArrayList<>(0);
 
+    final List<GuardCheck.NumberGuard> numberGuards = new ArrayList<>(0);
+
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
     Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, long heardThrough) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
@@ -139,6 +141,12 @@ final class Submission {
                         .add(new ShareKey(touch.share, write.key()));
             }
         }
+        touch.writer.numberGuards().forEach((key, holdsIn) -> {
+            // A leader checks reads first, so a guard on a key that was read has been judged on a current copy.
+            if (!touch.writer.hasRead(key)) {
+                numberGuards.add(new GuardCheck.NumberGuard(new ShareKey(touch.share, key), holdsIn));
+            }
+        });
         for (Span read : part.reads()) {
             if (read instanceof Key key
                     && (part.writes().isEmpty() || touch.writer.writesTo(key).isEmpty())) {

@@ -847,21 +847,6 @@ class VersionsTest {
         assertThat(bills.hasRead(KEY)).isTrue();
     }
 
-    /** The newer program stores a fee of 5.00 after the snapshot. The old one would read that as 5, so its guard must not fail. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/a-guard-trips-over-a-new-scale.md", withExceptions = AssertionError.class)
-    void aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow() {
-        ObjectMapper<Bill> newer = ObjectMapper.of(Bill.class);
-        ShareWriter bills = shareWith(newer.encode(new Bill(1, BigDecimal.ONE, List.of(), BILL.last())));
-
-        ObjectMapper.of(OldBill.class)
-                .update(bills, KEY, Update.set("weight", 2).onlyIf("fee", 5));
-
-        assertThat(bills.hasRead(KEY) || Fields.matches(newer.encode(BILL), Fields.of("fee", Values.ofLong(5))))
-                .as("the body runs again, or the leader finds the guard true")
-                .isTrue();
-    }
-
     @Test
     void aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays() {
         record Route(List<NewStop> stops) {}
