@@ -133,6 +133,31 @@ class RejoiningTest {
     }
 
     @Test
+    void theVoteOfAReplicaThatStartedAfterThePollDoesNotCompleteAnElection() {
+        List<Network.Packet> slowRequests = cluster.network()
+                .capture(packet -> packet.to() == 3
+                        && packet.message() instanceof Message.VoteRequest request
+                        && request.ballot() == Message.Ballot.ELECTION);
+        cluster.nodes().forEach(Node::restart);
+        cluster.await("an election", () -> !slowRequests.isEmpty());
+        Node candidate = cluster.node(slowRequests.get(0).from());
+        List<Network.Packet> lateVotes =
+                cluster.network().capture(packet -> packet.from() == 3 && packet.message() instanceof Message.Vote);
+
+        cluster.node(3).restart();
+        cluster.runMillis(20);
+        List.copyOf(slowRequests).forEach(cluster.network()::deliver);
+        cluster.runMillis(20);
+        assertThat(lateVotes).anyMatch(packet -> ((Message.Vote) packet.message()).granted());
+        List.copyOf(lateVotes).forEach(cluster.network()::deliver);
+        cluster.runMillis(20);
+
+        assertThat(candidate.status().leader()).isZero();
+        cluster.network().heal();
+        cluster.commit(1);
+    }
+
+    @Test
     void aLeaderThatHasForgottenItsTermDoesNotWinItAgain() {
         MemoryDisk backup = cluster.node(1).disk().copy();
         List<Network.Packet> appends = cluster.network().capture(packet -> packet.message() instanceof Message.Append);
