@@ -153,6 +153,24 @@ class LostGroupTest {
     }
 
     @Test
+    void aShareThatReturnsWithADoubtStaysOutWhileAnotherShowsThatCommit() {
+        Runnable mendVotes = story.loseBallotsTo(LOST);
+        startAppending(lists);
+        story.passMillis(50);
+        Runnable bringBack = loseUntilOut();
+        assertThat(story.length(client, lists.get(0))).isOne();
+
+        bringBack.run();
+        commitQuicklyFor(5_000);
+        assertThat(snapshot().unavailableShares()).containsExactly(LOST);
+
+        mendVotes.run();
+        awaitWhole();
+        assertThat(lists).allMatch(list -> story.length(client, list) == 1);
+        story.recoverAndJudge(client);
+    }
+
+    @Test
     void aWatcherHearsOfTheLeavingAndThenOfAllThatChangedMeanwhile() {
         SharedMap<String, Integer> cranes = client.share(LOST).map("cranes", Integer.class);
         story.await(client.hawser().runAsync(tx -> List.of("kept", "removed").forEach(key -> cranes.put(tx, key, 1))));
