@@ -93,49 +93,49 @@ One thing seen and left: coarse clocks that tick out of step pull each other for
 
 ## Traps
 
-All 60 were run again on `1a755475`, and each was caught.
+All 60 were run again on `5543bad9`, after 17 patches had been rewritten for today's code. Each is caught, four of them by tests that were [added for it](#the-survivors-before-030).
 
 `traps/run.sh` plants each patch in a scratch copy, runs seeds from 1 until one fails, and checks that this seed passes without the patch. Traps 1 to 14 are the
-variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The table is from a run of all 60 on `05a16a5e`.
+variations that broke an abstract model of the protocol; the rest are our own mechanisms. Seeds change with the code, and patches go stale. The table is from that run.
 For a trap that a test catches, the brackets say what random seeds did when they were last tried.
 
 | Trap | Caught by, or as | First seed |
 |---|---|---|
-| 1. A no is not logged | aborted read | 15 |
-| 2. A yes is forgotten before all have decided | lost commit | 55 |
+| 1. A no is not logged | model: replay differs | 24 |
+| 2. A yes is forgotten before all have decided | lost commit | 479 |
 | 3. Prepared attempts expire | lost commit | 3 |
-| 4. Votes are matched by id alone | model: replay differs | 20 |
-| 5. Only groups that know the id are fenced | aborted read | 2 |
-| 6. A closed time from the leader's memory | torn view | 236 |
+| 4. Votes are matched by id alone | a view has half of a commit | 34 |
+| 5. Only groups that know the id are fenced | aborted read | 1 |
+| 6. A closed time from the leader's memory | `PledgesTest` | (none in 1,000) |
 | 7. Appends share a mark | `ApplierTest` | (2,808) |
-| 8. A key's write time is not a maximum | model: replay differs | 25 |
+| 8. A key's write time is not a maximum | model: replay differs | 7 |
 | 9. Committing below `last` | the hub's own invariant | 1 |
-| 10. A "latest" read that ignores marks | cycle | 5 |
-| 11. No read marks | misordered times | 2 |
-| 12. A group that was only read keeps its `last` | model: replay differs | 17 |
+| 10. A "latest" read that ignores marks | cycle | 6 |
+| 11. No read marks | model: replay differs | 3 |
+| 12. A group that was only read keeps its `last` | misordered times | 34 |
 | 13. Closing past a prepared writer | the hub's own invariant | 2 |
-| 14. A client's birth moves cluster time | a time that no clock has reached | 2 |
-| 15. A read-only commit without a quorum | an honest read is refused | 9 |
-| 16. `Latest` ignores prepared writers | understated age | 86 |
-| 17. A parked commit is shown in part | a watcher got a split commit | 21 |
-| 18. The floor follows one clock | expired too soon | 41 |
-| 19. Bounds ignore prepared adds | model: bound broken | 2 |
-| 20. Forgotten deletes pass validation | model: replay differs | 2 |
-| 21. Turns hold nobody off | starved in a storm | 14 |
+| 14. A client's birth moves cluster time | a time that no clock has reached | 1 |
+| 15. A read-only commit without a quorum | an honest read is refused | 12 |
+| 16. `Latest` ignores prepared writers | understated age | 271 |
+| 17. A parked commit is shown in part | a watcher got a split commit | 3 |
+| 18. The floor follows one clock | expired too soon | 65 |
+| 19. Bounds ignore prepared adds | model: bound broken | 7 |
+| 20. Forgotten deletes pass validation | model: replay differs | 14 |
+| 21. Turns hold nobody off | starved in a storm | 30 |
 | 22. Nothing is parked | a bystander is stuck | 3 |
-| 23. The log is not synced | servers never get ready | 1 |
-| 24. A restarted replica votes at once | servers never get ready | 2 |
+| 23. The log is not synced | servers never get ready | 6 |
+| 24. A restarted replica votes at once | servers never get ready | 176 |
 | 25. Four voters commit on two | `MovingTest` | (none in 1,500) |
-| 26. A net change from behind the horizon | model: a view differs | 16 |
-| 27. The last voter ignores the others' proposals | model: replay differs | 2 |
-| 28. The last voter commits alone when tired of waiting | model: replay differs | 9 |
-| 29. The last voter takes one yes for all | aborted read | 3 |
-| 30. Only the first share written is held back | the hub's own invariant | 2 |
-| 31. Merging a shortcut's frames trims too much | inconsistent snapshot | 1 |
+| 26. A net change from behind the horizon | model: replay differs | 3 |
+| 27. The last voter ignores the others' proposals | model: replay differs | 3 |
+| 28. The last voter commits alone when tired of waiting | model: replay differs | 3 |
+| 29. The last voter takes one yes for all | aborted read | 8 |
+| 30. Only the first share written is held back | the hub's own invariant | 1 |
+| 31. Merging a shortcut's frames trims too much | model: replay differs | 2 |
 | 32. An open does not say how far a shortcut has got | `ShortcutTest` | (1,520) |
 | 33. A catch-up is applied below the view | `ShortcutTest` | (3,468) |
-| 34. `Latest` trusts the closed times, which pass an attempt once its time is known | understated age | 117 |
-| 35. A new leader ignores what the last may have [pledged](pledges.md) | `LateMessagesTest` | (none in 1,000) |
+| 34. `Latest` trusts the closed times, which pass an attempt once its time is known | `LatestTimesTest` | (none in 300) |
+| 35. A new leader ignores what the last may have [pledged](pledges.md) | `PledgesTest` | (none in 1,000) |
 | 36. A pledge passes a batch in flight | the hub's own invariant | 1 |
 | 37. An answer to a gateway's earlier run is believed | `LateMessagesTest` | (none in 300) |
 | 38. A read-only attempt's guards are not reads | `LateMessagesTest` | (none in 300) |
@@ -143,23 +143,23 @@ For a trap that a test catches, the brackets say what random seeds did when they
 | 40. A vote is sent before its fsync | `VoteDurabilityTest` | (none in 300) |
 | 41. A rejoining voter started after the poll, as was allowed until a [model](models.md) found it out | `RejoiningTest` | (none in 100,000) |
 | 42. A feed that was made with an outdated filter is accepted | `JoiningTest` | (3,001) |
-| 43. An excerpt reaches its group's `last`, past its share's closed time | model: a view differs | 21 |
+| 43. An excerpt reaches its group's `last`, past its share's closed time | model: a view differs | 19 |
 | 45. The argument of `drain` is not checked | `HostileClientsTest` |  |
 | 49. The copies of a read-only attempt are split differently | `CommitsTest` | (none in 4,200) |
-| 50. A share that returns is shown with a commit that another has in doubt | a watcher got a split commit | 663 |
-| 51. A share that returns is asked for from the view, and not from its copy | model: a view differs | 14 |
-| 52. A share that is set aside stays in the view | model: a view differs | 14 |
-| 60. A gateway chooses an attempt's groups | model: replay differs | 17 |
-| 61. A share is sealed beside a prepared attempt | lost commit | 12 |
-| 62. A share's arrival does not raise `last` | a view has half of a commit | 135 |
-| 63. A pass of a move claims to reach `last` | divergent read | 156 |
-| 64. A hub skips the entries that it has missed since the seal | model: a view differs | 176 |
+| 50. A share that returns is shown with a commit that another has in doubt | `LostGroupTest` | (none in 300) |
+| 51. A share that returns is asked for from the view, and not from its copy | a view has half of a commit | 17 |
+| 52. A share that is set aside stays in the view | model: a view differs | 13 |
+| 60. A gateway chooses an attempt's groups | the quay's contents are wrong | 20 |
+| 61. A share is sealed beside a prepared attempt | the check of a commit across shares | 34 |
+| 62. A share's arrival does not raise `last` | a view has half of a commit | 14 |
+| 63. A pass of a move claims to reach `last` | the check of a commit across shares | 77 |
+| 64. A hub skips the entries that it has missed since the seal | model: a view differs | 77 |
 | 65. A view passes the target's round below the seal | `FramesTest` | (none in 1,200) |
-| 66. A share that has yet to arrive is copied | divergent read | 96 |
-| 70. A deleted share is copied as empty | a deleted share opens | 71 |
+| 66. A share that has yet to arrive is copied | divergent read | 3 |
+| 70. A deleted share is copied as empty | `CopiesTest` |  |
 | 71. A share is dropped under a prepared writer | `DeletedShareTest` | (none in 3,000) |
-| 72. An open trusts the directory's copy | a deleted share opens | 9 |
-| 73. A deleted share takes commits | a commit after the deletion | 37 |
+| 72. An open trusts the directory's copy | `LateOrdersTest` | (none in 300) |
+| 73. A deleted share takes commits | a commit after the deletion | 12 |
 | 74. A late command creates a deleted share again | `DeletedShareTest` |  |
 
 A trap that seeds do not reach names a test in its patch, and `run.sh` demands that this test fails with it. So do 7, 32, 33 and 42. On `05a16a5e` the simulation still caught them, but only after 1,500 to 3,500 seeds,
@@ -167,6 +167,15 @@ and any change to the code could put that beyond the script's 5,000. So we wrote
 
 The first failure is not always the harm that a trap is about. Of 1,500 seeds on `05a16a5e`, trap 15 failed 165 because its early check also refuses honest reads, and only seed 415 showed a cycle.
 Trap 24 first keeps a server from getting ready, and gave divergent reads at seed 9 and a lost commit at seed 118.
+
+### The survivors before 0.3.0
+
+Fifteen patches no longer applied, and each was caught once it had been rewritten. Eight others applied and survived. Seeds were tried only as far as the table says.
+
+- **45 and 70 no longer planted their fault.** A `drain` now travels inside an order, and a second check keeps a deleted share from being copied. Both are rewritten, and 70 has a new test.
+- **41 is hidden by a second rule.** Nothing is committed after such an election until its witnesses hold the first entry, so the old story passes. A new one demands that the vote elects nobody.
+- **50 and 72 have new stories.** In one a share returns with the doubt, while another shows the commit. In the other a hub hears of a deletion together with all that an open waits for.
+- **6, 34 and 35 had unit tests already,** which their patches now name. The story for 35 in `LateMessagesTest` passes with the trap, and we did not find out why.
 
 ### What the survivors taught
 
