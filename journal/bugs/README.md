@@ -17,7 +17,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [A force lets former voters lead beside the replicas to which their group has moved](a-force-revives-the-voters-of-an-unsettled-move.md) | none | lost data | fixed |
 | [A forced directory forgets a drain, and `status` advises emptying the only copies](a-forced-directory-forgets-a-drain.md) | none | lost data | fixed |
 | [A forced directory forgets a move, and the share goes back to an old copy](a-forced-directory-forgets-a-move.md) | none | lost data | fixed |
-| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | fixed |
+| [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | partly fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
@@ -63,6 +63,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |
 | [Rebuilding an element of a nested list or set, or updating a nested field, drops unknown fields](rebuilt-element-loses-its-fields.md) | K26 | lost data | fixed |
 | [A repeated delete deletes a new share of the same name](repeated-delete-hits-a-new-share.md) | K27 | lost data | fixed |
+| [After a rightful force, `status` advises giving up what the group has confirmed since](status-advises-giving-up-a-rightful-force.md) | none | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
