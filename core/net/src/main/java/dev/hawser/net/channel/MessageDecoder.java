@@ -15,6 +15,9 @@ import java.util.Arrays;
 public final class MessageDecoder extends ChannelInboundHandlerAdapter {
     private static final byte[] EMPTY = {};
 
+    /** So little is not worth dropping, and may be the start of a goodbye whose end TLS still holds. */
+    private static final int SMALL_BYTES = 4 << 10;
+
     private final Framing framing;
     private final int maxBytes;
     private int nextMaxBytes;
@@ -38,6 +41,17 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
         this.maxBytes = maxBytes;
     }
 
+    /** A closed channel keeps its handlers until the loop has read all its other sockets, and whoever closed it counts on the room. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel().closeFuture().addListener(closed -> {
+            if (filled > SMALL_BYTES) {
+                failed = true;
+                body = EMPTY;
+            }
+        });
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws IOException {
         ByteBuf in = (ByteBuf) bytes;
@@ -51,6 +65,10 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
         } finally {
             in.release();
         }
+    }
+
+    int heldBytes() {
+        return body.length;
     }
 
     private boolean readHeader(ByteBuf in) throws ProtocolException {
