@@ -37,6 +37,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
+| `LimitsTest.aFewUnreadRepliesInEachOfManySessionsAreLimitedToo` | The expected failure had scripted links, which have no queue. The [fix](bugs/small-buffers-of-many-sessions.md) is in the port, so the test is now in `UnsentBytesTest`, with real links and the same 50 sessions of 200 KB. Its bound is the port's room, and no longer the room for work. | Not yet read by a second person. |
 | `object-vectors.test.ts`, the vector "negative zero" | TypeScript must give its bytes when it writes over that value, since it [now writes 0 elsewhere](bugs/a-negative-zero-in-typescript.md). | As strict as the new rule allows. Reading that vector is checked as before, and so are all other vectors, since `encodeOver` with nothing stored is `encodeValue`. Its writing now shows only that the stored bytes are kept. `collections.test.ts` checks the zero that is written elsewhere. |
 | `RaftTest.aCandidateLearnsTheTermOfAVoterThatRefusesItsPoll` | Both running replicas get the order to force. | That is what `force-rejoin` does. With the remedy taken out, the test still fails. |
 | `RaftTest.aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand` | The same. | The same demand. It was not run without its remedy. |

@@ -1,6 +1,6 @@
 # The small buffers of many sessions are in no account
 
-Reports: none. Harm: crash. State: partly fixed.
+Reports: none. Harm: crash. State: fixed.
 
 **Found by** a tester of a server's limits.
 
@@ -10,11 +10,13 @@ Reports: none. Harm: crash. State: partly fixed.
 
 **Fix.** An arriving message counts from 4 KB, also behind another. Connections without an identity count as one holder, so that a crowd of them cannot make an identity's large message give way. By default a server takes one client for each 64 KB of its heap, up to 20,000.
 
-**Still open.** The sending side has the same gap, by reading and by the test below. A link queues 512 KB before it is congested, and a session may have 256 KB of [unread replies](unread-replies-fill-the-heap.md) beyond that for free.
-A fix needs an account of the links' queues, which the frames of honest slow subscribers fill too, and a rule for whom it ends. It was not tried, for want of time to test it on those. With TLS, up to 16 KB behind a whole message can also escape the count.
+**The sending side** had the same gap. A link queues 512 KB before it is congested, and a session may have 256 KB of [unread replies](unread-replies-fill-the-heap.md) beyond that for free.
+Sessions that each asked for 500 KB of lists and read nothing ended a server of 256 MB, at the 579th. Now all that the sockets have been offered and have not taken counts, from 4 KB for each link, against an eighth of the heap.
+Beyond that, the identity that holds the most loses the link that has gone longest without getting on. The same server then outlived 1,500 such sessions.
+With 100 honest subscribers and two backups beside the attack, only hostile links were ended.
 
-**Cost.** A server with under 1.25 GB takes fewer clients unless `limits.connections` is set: 4,096 with 256 MB. No format changes.
+**What is not counted.** What one pass of a lane has made and has yet to offer to the sockets, so that a burst to healthy clients ends none of them. With TLS, up to 16 KB behind a whole arriving message.
 
-**Test.** `WatchdogTest` and `ServerConfigTest.aSmallHeapTakesFewerClientsByDefault`. `LimitsTest.aFewUnreadRepliesInEachOfManySessionsAreLimitedToo` is expected to fail.
+**Cost.** A server with under 1.25 GB takes fewer clients unless `limits.connections` is set: 4,096 with 256 MB. If honest clients together leave an eighth of the heap unread, some must connect again. No format changes.
 
-**For users.** A client with a valid token that opens very many sessions and reads none of their replies can make a gateway hold up to 768 KB for each, so keep `limits.connections` near what you need if you do not trust all your clients.
+**Test.** `WatchdogTest`, `ServerConfigTest.aSmallHeapTakesFewerClientsByDefault` and `UnsentBytesTest`. The simulation's links do not have the account of unsent bytes.

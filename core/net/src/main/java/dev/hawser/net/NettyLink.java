@@ -9,8 +9,10 @@ import dev.hawser.net.channel.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private final Outbox outbox;
     private @Nullable Listener listener;
     private @Nullable Channel channel;
+    private @Nullable LongConsumer onUnsentBytes;
     private Object holder = "nobody yet";
     private boolean reading = true;
     private boolean congested;
@@ -40,7 +43,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     public NettyLink(NettyLoop loop, Framing framing) {
         this.loop = loop;
-        this.outbox = new Outbox(loop, framing, this::reportIfDrained);
+        this.outbox = new Outbox(loop, framing, this::afterFlush);
     }
 
     /** Names the listener, before the first message is read. */
@@ -48,6 +51,14 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         if (!closed) {
             this.listener = listener;
         }
+    }
+
+    /**
+     * Names who is told how much memory the link holds for bytes that its socket has not taken. What has yet to be offered to the socket
+     * is not reported. The last 64 KB can leave unnoticed, and are then reported as held until the next message is sent.
+     */
+    public void reportUnsentBytesTo(LongConsumer onUnsentBytes) {
+        this.onUnsentBytes = onUnsentBytes;
     }
 
     /** Lets out what was queued, now that the channel is ready for messages. */
@@ -68,6 +79,8 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         congested |= outbox.queuedBytes() > CONGESTED_ABOVE_BYTES;
         if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
             breakOff("the other end does not read what is sent");
+        } else if (onUnsentBytes != null && channel != null && !channel.isWritable()) {
+            reportUnsentBytes();
         }
     }
 
@@ -108,6 +121,14 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         closeChannel();
     }
 
+    /** Breaks the link off and frees its buffers at once. An orderly end of TLS would keep them for seconds. */
+    public void abort(String reason) {
+        breakOff(reason);
+        if (channel != null) {
+            channel.unsafe().close(channel.voidPromise());
+        }
+    }
+
     /** Closes the link, and tells the listener why in a later task, as this may run within one of its own calls. */
     void breakOff(String reason) {
         if (!closed) {
@@ -128,9 +149,18 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         if (channel != null) {
             channel.close();
         }
+        reportUnsentBytes();
     }
 
-    private void reportIfDrained() {
+    private void reportUnsentBytes() {
+        if (onUnsentBytes != null && channel != null) {
+            ChannelOutboundBuffer written = channel.unsafe().outboundBuffer();
+            onUnsentBytes.accept(outbox.heldBytes() + (written == null ? 0 : written.totalPendingWriteBytes()));
+        }
+    }
+
+    private void afterFlush() {
+        reportUnsentBytes();
         if (congested && !closed && listener != null && outbox.queuedBytes() < DRAINED_BELOW_BYTES) {
             congested = false;
             listener.onDrained();
@@ -170,11 +200,15 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         outbox.flushSoon();
+        if (outbox.queuedBytes() == 0 && context.channel().isWritable()) {
+            reportUnsentBytes();
+        }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         breakOff("closed by the other end");
+        reportUnsentBytes();
     }
 
     @Override

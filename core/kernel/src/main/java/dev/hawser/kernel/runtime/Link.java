@@ -22,7 +22,7 @@ public interface Link {
         return "an unknown address";
     }
 
-    /** Says whose ration the link's half-received messages count against. Holders are told apart by {@code equals}. */
+    /** Says whose ration the link's half-received and unsent messages count against. Holders are told apart by {@code equals}. */
     default void belongsTo(Object holder) {}
 
     /** Hears what happens on a link. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int MAX_CHUNKS_PER_FLUSH = 16;
+    private static final int OVERHEAD_BYTES_PER_MESSAGE = 48;
 
     private final Executor loop;
     private final Framing framing;
@@ -48,6 +49,11 @@ public final class Outbox {
 
     public long queuedBytes() {
         return queuedBytes;
+    }
+
+    /** Returns about how much of the heap the queue takes. A message is held whole until its last byte has left. */
+    public long heldBytes() {
+        return queuedBytes + headSentBytes + (long) OVERHEAD_BYTES_PER_MESSAGE * queue.size();
     }
 
     /** Starts sending. Until now messages have only been queued. */

@@ -35,7 +35,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session, or one identity, can take of a gateway. */
 class LimitsTest {
@@ -248,28 +247,6 @@ class LimitsTest {
             keen.packets.clear();
         }
         assertThat(keen.isClosed()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/small-buffers-of-many-sessions.md", withExceptions = AssertionError.class)
-    void aFewUnreadRepliesInEachOfManySessionsAreLimitedToo() {
-        var crowded = new Scene();
-        crowded.heap.shareWorkWith(List.of(new Heap(16 << 20, true, 0).room()));
-        IntStream.range(0, 1_000).forEach(i -> crowded.catalog.add("x".repeat(194) + i, 1));
-        crowded.identities.put("deaf", new Identity("deaf", 1, Identity.FOREVER, List.of(new Grant(Right.READ, "*"))));
-        List<ScriptedProcess> deaf =
-                IntStream.range(0, 50).mapToObj(i -> crowded.processAs("deaf")).toList();
-
-        for (ScriptedProcess session : deaf) {
-            session.congest();
-            session.say(new ToGateway.ListShares(1, ""));
-        }
-
-        assertThat(deaf.stream()
-                        .filter(session -> !session.isClosed())
-                        .mapToLong(session -> session.bytesReceived)
-                        .sum())
-                .isLessThan(crowded.heap.roomForWork());
     }
 
     @Test

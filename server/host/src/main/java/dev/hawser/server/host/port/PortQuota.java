@@ -14,9 +14,11 @@ final class PortQuota {
     static final int MAX_STRANGERS = 2_048;
 
     private static final int HEAP_SHARE_FOR_PARTIAL_MESSAGES = 8;
+    private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     private final int maxClients;
-    private final PartialMessages partialMessages;
+    private final HeldBytes<Channel> partialMessages;
+    private final HeldBytes<UnsentBytes> unsentBytes = new HeldBytes<>(() -> MAX_UNSENT_BYTES, UnsentBytes::giveWay);
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> silentClients = new LinkedHashSet<>();
@@ -25,7 +27,7 @@ final class PortQuota {
     PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals) {
         long mostBytes = Math.max(
                 2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
-        this.partialMessages = new PartialMessages(() -> Math.min(mostBytes, roomForArrivals.getAsLong()));
+        this.partialMessages = new HeldBytes<>(() -> Math.min(mostBytes, roomForArrivals.getAsLong()), Channel::close);
         this.maxClients = maxClients;
         this.loadByLane = new AtomicIntegerArray(lanes);
     }
@@ -90,7 +92,11 @@ final class PortQuota {
         return clients.get();
     }
 
-    PartialMessages partialMessages() {
+    HeldBytes<UnsentBytes> unsentBytes() {
+        return unsentBytes;
+    }
+
+    HeldBytes<Channel> partialMessages() {
         return partialMessages;
     }
 }

@@ -77,6 +77,7 @@ final class ProtocolDetector {
         NettyLoop loop = services.lanes().loops().get(lane);
         var link = new NettyLink(loop, framing);
         watchdog.chargeTo(link::holder);
+        UnsentBytes.count(loop, link, quota.unsentBytes());
         pipeline.addLast(new MessageCounter(), link);
         link.startSending();
         try {

@@ -1,44 +1,48 @@
 package dev.hawser.server.host.port;
 
-import io.netty.channel.Channel;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the bytes of the messages that are still arriving at a port. To make room it closes the connection with the oldest
- * message of whoever holds the most, so nobody can make the messages of others fail by leaving some half sent. Any thread may call it.
+ * Limits the bytes that a port's connections hold in one direction. To make room it ends the connection that has been counted for longest,
+ * of whoever holds the most. So nobody can make others fail by leaving messages half sent or unread. Any thread may call it.
+ *
+ * @param <C> what stands for a connection
  */
-final class PartialMessages {
+final class HeldBytes<C> {
     private final LongSupplier maxBytes;
-    private final Map<Channel, Partial> oldestFirst = new LinkedHashMap<>();
+    private final Consumer<C> close;
+    private final Map<C, Held> oldestFirst = new LinkedHashMap<>();
     private final Map<Object, Long> bytesByHolder = new HashMap<>();
     private long totalBytes;
 
-    private record Partial(Object holder, long bytes) {}
+    private record Held(Object holder, long bytes) {}
 
-    PartialMessages(LongSupplier maxBytes) {
+    HeldBytes(LongSupplier maxBytes, Consumer<C> close) {
+        this.close = close;
         this.maxBytes = maxBytes;
     }
 
-    /** Notes how much of a channel's message has come. That may close this channel, or others. */
-    synchronized void grow(Channel channel, Object holder, long bytes) {
-        Partial before = oldestFirst.put(channel, new Partial(holder, bytes));
+    /** Notes how much a connection holds. That may close this one, or others. */
+    synchronized void grow(C connection, Object holder, long bytes) {
+        Held before = oldestFirst.put(connection, new Held(holder, bytes));
         if (before != null) {
             count(before.holder, -before.bytes);
         }
         count(holder, bytes);
         while (totalBytes > maxBytes.getAsLong()) {
-            Channel victim = oldestOfLargestHolder();
+            C victim = oldestOfLargestHolder();
             end(victim);
-            victim.close();
+            close.accept(victim);
         }
     }
 
-    synchronized void end(Channel channel) {
-        Partial ended = oldestFirst.remove(channel);
+    synchronized void end(C connection) {
+        Held ended = oldestFirst.remove(connection);
         if (ended != null) {
             count(ended.holder, -ended.bytes);
         }
@@ -49,7 +53,7 @@ final class PartialMessages {
         bytesByHolder.merge(holder, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
-    private Channel oldestOfLargestHolder() {
+    private C oldestOfLargestHolder() {
         long most = Collections.max(bytesByHolder.values());
         return oldestFirst.entrySet().stream()
                 .filter(entry -> bytesByHolder.getOrDefault(entry.getValue().holder, 0L) == most)

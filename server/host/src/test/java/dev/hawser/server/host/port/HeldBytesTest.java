@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class PartialMessagesTest {
+class HeldBytesTest {
     @Test
     void whoeverHoldsTheMostMakesRoomThoughAnotherAsksLastAndHasTheOldestMessage() {
-        var partial = new PartialMessages(() -> 100);
+        var partial = new HeldBytes<Channel>(() -> 100, Channel::close);
         List<Channel> channels = Stream.<Channel>generate(() -> new EmbeddedChannel(DefaultChannelId.newInstance()))
                 .limit(4)
                 .toList();
