@@ -13,3 +13,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** A small entry for each counter that has a prepared attempt.
 
 **Test.** `ApplierTest.anAddDoesNotWalkThroughThousandsThatArePrepared`, which failed before.
+
+**Review.** A tester read the old and new checks side by side, and found that they give the same answers. On three real servers, of which two were killed in turn, 31,891 adds over two groups committed, most under random bounds. Replayed by their times, all bounds held and the sum was right. Four reruns of the flood, on five busy cores, had no election. But the fix does not end the overload: in two, thousands of the flood's commits were refused as unavailable, and in the others the gateways ended sessions, once also another identity's, as they could reach no leader. A flood of puts also lost sessions that way. The two runs with refusals sent commits twice and took the first answer, and their counters were higher than the commits so counted. A second copy that commits would explain that, but it was not shown.

@@ -22,3 +22,5 @@ Each is one run, on busy cores.
 An honest transaction that reads a busy object which it may only read, writes another, and waits over 8 s, again keeps only one side. It then depends on the line for the old rank, however long its deadline is. No format changes.
 
 **Test.** `TurnTakingTest.writesDoNotLetAReadersTurnKeepAllItsClaimsUntilTheWritersDeadline`. With the tester's script no call fails now. The longest took 8.1 s with 14 writers, and 8.0 s in four waves against 8.
+
+**Review.** A tester ran the first cases again on a real server: 8 writers in one wave and in four, and 14 writers. No call failed, and the longest took 8.1 s. The honest queues and the turn with the old rank were not tried.

@@ -14,3 +14,5 @@ A session that needs this for over 256 such messages in one rest is ended, or it
 **Cost.** While its identity has no room, a session can have 256 more such messages taken before each rest, and rests longer for it. No format changes.
 
 **Test.** `LimitsTest.packetsThatWaitThroughARestAreLimitedForTheIdentity`. `aBulkLoadKeepsItsSessionThoughItsPacketHasNoRoomToWait` guards the honest case. With the tester's script, the server now takes all 70 packets, and an honest writer has no failure. A load of 60 commits of 55,000 writes each, by a client with 4,000 open shares, kept its session on a server of 384 MB.
+
+**Review.** A tester ran the first case again on a real server, which took all 70 packets. On a server of 256 MB, Java clients with 4,000 open shares each made 138 commits of 1 MB and 25,855 small ones, with no failure and no new connection.

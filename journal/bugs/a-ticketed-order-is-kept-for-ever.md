@@ -16,3 +16,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** One more small copy for most attempts that are decoded. No format changes.
 
 **Test.** `LimitsTest.aSessionDoesNotKeepAnOrderForWhichItHasGivenATicket` and `aHugeTokenDoesNotWaitForItsCheck`, and `ByteWriterTest.aSmallListThatIsPassedOnDoesNotKeepALargePacketAlive`. With the tester's script, the server now has 19 MB live after 200 sessions.
+
+**Review.** A tester ran both first cases again on a real server. It had 20 MB live after 200 unconfirmed deletions, and 27 MB after 700 creations. The two siblings were only read.

@@ -19,3 +19,5 @@ Reports: none. Harm: lost data. State: partly fixed.
 **For users.** A TypeScript program that takes an element out of one nested array, and builds a copy field by field in another, loses the fields that it does not name, so copy it with `{ ...old }`.
 
 **Review.** A tester ran the first Java case and the TypeScript one within a list again on real processes, and both were refused. The first form of the fix had the faults that are named above. On the later forms, 1,000 kept records took 0.4 MB where they had taken 101, a working copy was saved twice, and five moves to or from a field, a map or an optional were refused. The second form of the Java check let the loss through again if an equal element without unknown fields was already in the other list (`Lift(state)`, appended to a `done` that holds one without a container). It also refuses a put that removes a map's entry with unknown fields and edits another that has none. The argument for what is left, which was only read, shows that no fix is free, and not that there is none: within one array the library already refuses such calls of programs that know all the fields.
+
+Another tester ran the third form on real processes. The built record beside an equal one was refused, the earlier cases were refused or right, and of 300 random edits 279 were right and 21 refused, as before.

@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** One identity can hold about 2 million shares in all its sessions for each GB of an empty heap, and 350,000 in a full one. A session keeps the room for the most that it has held. No format changes.
 
 **Test.** `LimitsTest.anIdentityCannotFillAHeapByOpeningManySharesInManySessions`. On the real server that reader is now turned away before its 300th session, with 165 MB live.
+
+**Review.** A tester filled one identity's room on a real server of 256 MB, with 103 sessions of 4,000 shares. A session with 64 shares, another identity and a backup of 12,001 shares were still served. Once the sessions had ended, as many fitted again. A full heap was not tried.

@@ -20,3 +20,5 @@ With 100 honest subscribers and two backups beside the attack, only hostile link
 **Cost.** A server with under 1.25 GB takes fewer clients unless `limits.connections` is set: 4,096 with 256 MB. If honest clients together leave an eighth of the heap unread, some must connect again. No format changes.
 
 **Test.** `WatchdogTest`, `ServerConfigTest.aSmallHeapTakesFewerClientsByDefault` and `UnsentBytesTest`. The simulation's links do not have the account of unsent bytes.
+
+**Review.** A tester found that the first fix still let 3,070 sessions end a real server of 256 MB: in one run of two, and in both in which it was paused for under half a second while they sent. Closed connections kept their half messages until the loop had read all its other sockets. `MessageDecoder` now drops them at once (`MessageDecoderTest`). On that fix the server lived through the paused case, once. Several gateway threads were not tried, nor the attack on the sending side. A run of 100 honest writers behind slow links had reconnects and a few unknown outcomes, on busy cores, both before and after the first fix.
