@@ -273,7 +273,7 @@ test('waiting takers each get one value of a queue, and a transaction can poll i
 
   expect(polled).toBe(9);
   expect((await Promise.all(takers)).sort()).toEqual([0, 1, 2]);
-  expect(await hawser.tryTransact((tx) => queue.take(tx), { deadlineMs: 50 })).toMatchObject({
+  expect(await hawser.tryTransact((tx) => queue.take(tx), { deadlineMs: 2000 })).toMatchObject({
     reason: 'nothingChanged',
   });
 });

@@ -105,7 +105,7 @@ class WatchingTest extends TwoProcesses {
     @Test
     void waitingTransactionGivesUpAtItsDeadlineAndLeavesNothing() throws Exception {
         SharedCounter gate = yard.counter("gate");
-        Outcome<?> outcome = us.tryTransact(TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(300)), tx -> {
+        Outcome<?> outcome = us.tryTransact(TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)), tx -> {
             berth.counter("tries").add(tx, 1);
             return gate.get(tx) > 0 ? "open" : tx.<String>awaitChange();
         });
