@@ -126,7 +126,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `ForgottenDrainTest` | The lost group of `loseAnAddedGroup` now holds a share, and the other shares get later commits. The [former expected failure](bugs/a-forced-directory-forgets-a-drain.md) also demands that all of those are kept. | Checked by a tester: stricter, as it only adds demands. All eight old stories, without the mark, also pass on the fixed code. |
 | `VersionsTest.noneOfThemCanBeChangedOrRemoved` | A change to the value of a key that stands for several went to the first of them, which [could be the wrong one](bugs/keys-that-are-read-as-one-share-a-value.md). The test now demands a refusal. | Checked by a tester: as strict. The old demand was the bug. It still demands that the first value is shown and that a removal is refused, and the story before it demands that an edit beside the key commits. A real server gave the same refusals, and kept both entries. |
 | `VersionsTest.anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped` | The put that removes one stop now keeps the other as it was read, and does not build it. That call [could keep the wrong element](bugs/a-built-element-takes-the-fields-of-another.md), and a new test demands that it is refused. The assertions are the same. | Checked by a tester: as strict about lost fields. The refusal, the unchanged object and the last state are demanded as before, and the last put still shows that a built element keeps the fields of an equal one. It no longer demands that the old call commits, which the fix gives up on purpose. A real server refused a call of the old shape, and took one of the new. |
-| `OrderOfTimesTest.norIfACallOnAThirdSideHasReadIt` and `norIfACallThereHasWrittenOverIt` | These [former expected failures](bugs/views-against-real-time.md) have lost their marks. Each runs as before, and again with a gateway that is 4.5 s late, since the hold of the verdict alone makes the first case pass. The demands are the same, and all four cases fail without the fix. | Not yet checked by a second person. |
+| `OrderOfTimesTest.norIfACallOnAThirdSideHasReadIt` and `norIfACallThereHasWrittenOverIt` | These [former expected failures](bugs/views-against-real-time.md) have lost their marks. Each runs as before, and again with a gateway that is 4.5 s late, since the hold of the verdict alone makes the first case pass. The demands are the same, and all four cases fail without the fix. | Checked by a tester: stricter. The case with 1.8 s keeps its steps, its waits of 4 s and 6 s, and its demands. On the commit before the fix, all four cases and the new story of a move failed on the wrong view. |
 | `collections.test.ts`, waiting takers, and `WatchingTest.waitingTransactionGivesUpAtItsDeadlineAndLeavesNothing` | Their calls wait in vain for 2 s, and not for 50 and 300 ms. "Nothing changed" is now said only once a real server has confirmed that the copy is current. On an overloaded machine that took the first over 50 ms, and its refusal as stale was right. The demands are the same. | Not checked yet. |
 
 ## Tests that were only reshaped

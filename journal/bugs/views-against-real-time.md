@@ -70,7 +70,7 @@ Floors cost a healthy cluster only bytes, in `Leading`, `Latest` and `Reached`. 
 | The longest call on a healthy share, when two of three stores are lost amid commits across groups | 2.0 s | 3.6 s |
 
 By the rules, that last pause can reach about 4 s, and a change of leader on a side begins it afresh. It recurs for every call if a gateway leaves out a group with which its side goes on committing through other gateways.
-A view with several groups also stands still for as long as one of them stays over 2.5 s behind another that commits across groups, or cannot park an attempt. Floors have not been run on real servers, and only their developer has tried to break them.
+A view with several groups also stands still for as long as one of them stays over 2.5 s behind another that commits across groups, or cannot park an attempt.
 
 **Cost.** The peers' protocol has five new messages, and a time in `Validate`. A commit takes two more round trips to the stores, of which the second overlaps the wait for the view. A turn has its first while it waits. In the simulation:
 
@@ -125,5 +125,16 @@ Links with long delays, lost disks in a cut and the case of `resolve` were not r
 
 **Review** of the groups in the ledger. A tester read the change, and made 1,800 commits on six real stores with a group on either half, a third of them in both groups. After a checkpoint, a replica of each group was rebuilt from an empty disk, all servers were killed and restarted, and the halves were split.
 Each half resolved 100 of 100 commits of its own group, and said *unknown* for 100 of 100 that spanned both. After the cut, all resolved as committed, and the checker found nothing. The split into three with a leap of a clock was run only in the simulation, and very wide commits were not run.
+
+**Review** of the floors. A tester read the change, and ran it on real processes beside the commit before it. No view was wrong with it.
+
+- With five stores, a split in three, a leap of 30 s and a gateway that a proxy made 4.5 s late, the old code showed the later commit alone in three tries of three. With floors the view went straight to both commits in all three, and in two more in which the call wrote over the value or threw.
+  In three tries that paused or restarted the first store, its share was set aside. Four others proved nothing: the view did not move in the time allowed, or the commit was not read. Both tries with a snapshot in place of the call were among those.
+- On both builds, calls and views were alike through a killed, frozen or stuttering leader, a hung disk, one lost group, moves, a stuttering gateway, leaps, lost packets, a restart of all stores, and a gateway or a store that was 0.3 to 4.5 s late.
+- With half of the stores or more lost, calls on a healthy share waited up to 3.9 s rather than about 2 s, and up to 4.3 s after a change of leader. So a call with a deadline of 3 s now ends as unknown there. None with the default deadline failed, and moves to and from the lost group did not prolong the wait.
+- Eight storms on the new code alone, with about 18,000 commits, had splits, leaps, narrow links, forces and a restore. In the two with splits, 80 commits got a time out of order, and no view showed it.
+
+Both builds have one stall. When the only replica of a group was a second late each way, a view of that group and a healthy one stood still for as long as that lasted, over 50 s, and the slow share was not set aside. Calls on the healthy share through that view committed, but returned only at their deadline. The cause was not traced.
+A gateway that is overloaded by requests, and a move of the later commit's share during the split, were not run.
 
 **For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though no view shows the later commit without the earlier.
