@@ -120,6 +120,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | partly fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
+| [Connections that were closed to make room keep their half-sent messages for a while](a-closed-connection-keeps-half-a-message.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A store takes a force from its own replica, though its other groups do not fit](a-store-takes-a-force-from-its-own-replica.md) | none | crash | fixed |
 | [A session keeps its last ticketed order in no account](a-ticketed-order-is-kept-for-ever.md) | none | crash | fixed |
@@ -136,7 +137,7 @@ A bug that is open has a test that is expected to fail, and a line in the README
 | [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
 | [Gateways on slow links each pin an old copy in a share's leader](slow-gateways-pin-old-copies-in-a-leader.md) | none | crash | fixed |
-| [The small buffers of many sessions are in no account](small-buffers-of-many-sessions.md) | none | crash | partly fixed |
+| [The small buffers of many sessions are in no account](small-buffers-of-many-sessions.md) | none | crash | fixed |
 | [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
 | [The directory is in no account of the heap](the-directory-is-not-counted.md) | none | crash | fixed |
