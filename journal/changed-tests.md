@@ -75,7 +75,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | The gateway's `Scene` | Its stores ignore a lane's warning. | No assertion changed. |
 | The gateway's `ScriptedLeader` and `CommitsTest` | Votes name an attempt with its digest, as real ones do. | No assertion changed. |
 | `LateOrdersTest.withoutTheDirectoryAShareCanBeOpenedAndItsCreatorIsToldWhatIsDown` | It demanded that `create` of a share that exists fails, which was [the bug](bugs/create-needs-the-directory.md). It now makes the same demands of a `create` that names a new share, and has been renamed. | Sound, by a second person's reading. |
-| `VersionsTest.aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow` | This expected failure demanded a read of the key, or a guard that the leader finds true. [The cure](bugs/a-guard-trips-over-a-new-scale.md) is neither. `GuardOnANumberTest` and `WidenedNumberTest` now demand that the call commits, and a new expected failure has the view that lags. | Not checked yet. |
+| `VersionsTest.aGuardOnAWholeNumberHoldsForAScaleThatTheCopyHasYetToShow` | This expected failure demanded a read of the key, or a guard that the leader finds true. [The cure](bugs/a-guard-trips-over-a-new-scale.md) is neither. `GuardOnANumberTest` and `WidenedNumberTest` now demand that the call commits, and a new expected failure has the view that lags. | As strict, by a second person who read and ran the new tests: the same case must now commit, and the lag still shows. Two passing tests demand `GUARD_FAILED` from a view that stands still, so a full cure must change them. |
 
 ## Stricter
 

@@ -20,6 +20,12 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 
 **Test.** `VersionsTest.andOneOnARecordOrAListOfRecordsThatWasRead`, `andOneOnAFloat`, `andOneOnADecimal`, "so does a guard on a nested record that was read" in `stale-copies.test.ts`, `GuardOnANumberTest` and the simulation's `WidenedNumberTest` failed before. `GuardOnANumberTest.aTrueGuardHoldsHoweverLateTheViewShowsItsScale` and "a denied guard for 0 awaits a fresh view" in `stale-copies.test.ts` are expected to fail.
 
-**Review.** A tester ran the first cases again on real processes, with a link of 15 ms. In both clients all 240 true guards on nested records committed, and all 80 false ones failed. All 60 guards on floats committed. A guard on a `BigDecimal` failed 20 of 20 times just after the whole number had been stored, and none since decimals read their key. The cost shows in plain programs: beside eight blind writers of another field, a Java guard on a float ran twice each time, and those writers fell from about 950 to about 300 commits a second. That was before the check on a fresh view, which no second person has tested.
+**Review.** A tester ran the first cases again on real processes, with a link of 15 ms. In both clients all 240 true guards on nested records committed, and all 80 false ones failed. All 60 guards on floats committed. A guard on a `BigDecimal` failed 20 of 20 times just after the whole number had been stored, and none since decimals read their key. The cost shows in plain programs: beside eight blind writers of another field, a Java guard on a float ran twice each time, and those writers fell from about 950 to about 300 commits a second. That was before the check on a fresh view.
+
+A tester ran that check against the client without it, on three server processes, with four clients in one other process. It found no wrong outcome, hang or spin. All 40 guards for 5 on a new 5.00 committed, where 4 of 40 had. In a minute of kills, pauses, cuts and resets, 1,474 calls committed, 224 of them on a later run, and none was lost, doubled or applied after a no. Calls whose client or share was closed, or whose share was deleted, ended as `GUARD_FAILED` at about 0.1 s at most. What is left was only read. The cost is high for programs that expect guards to fail, since each failure takes 100 to 200 ms instead of about 5:
+
+- Four workers that each try to claim the same 100 jobs took 11 to 12 s, instead of 0.3 to 1.6 s.
+- Compare-and-set loops with a pause of 20 ms made 140 to 170 commits in 4 s, instead of 190 to 320. Without a pause they lost no throughput, but once one of the four never won in 4 s.
+- A lock that is taken by a guard changed hands 343 times instead of 604. A call to take it ran up to 7 times and 0.8 s. With a deadline of 150 ms, 14 of 586 were refused as `TOO_LATE` on a later run, where none had been.
 
 **For users.** A guard on a number can fail wrongly just after another program has stored that number in another form: in Java (5.00 for 5) if the view takes over a second, or the rest of the deadline, to show it, and in TypeScript if the guard is for 0 and Java has stored `-0.0`.
