@@ -134,7 +134,7 @@ Each half resolved 100 of 100 commits of its own group, and said *unknown* for 1
 - With half of the stores or more lost, calls on a healthy share waited up to 3.9 s rather than about 2 s, and up to 4.3 s after a change of leader. So a call with a deadline of 3 s now ends as unknown there. None with the default deadline failed, and moves to and from the lost group did not prolong the wait.
 - Eight storms on the new code alone, with about 18,000 commits, had splits, leaps, narrow links, forces and a restore. In the two with splits, 80 commits got a time out of order, and no view showed it.
 
-Both builds have one stall. When the only replica of a group was a second late each way, a view of that group and a healthy one stood still for as long as that lasted, over 50 s, and the slow share was not set aside. Calls on the healthy share through that view committed, but returned only at their deadline. The cause was not traced.
+Both builds have one stall. When the only replica of a group was a second late each way, a view of that group and a healthy one stood still for as long as that lasted, over 50 s, and the slow share was not set aside. Calls on the healthy share through that view committed, but returned only at their deadline. That has [a page of its own](a-far-side-holds-views-still.md).
 A gateway that is overloaded by requests, and a move of the later commit's share during the split, were not run.
 
 **For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though no view shows the later commit without the earlier.
