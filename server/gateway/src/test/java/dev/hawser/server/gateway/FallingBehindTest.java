@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a process is sent when it, its link or its gateway has not kept up. */
 class FallingBehindTest {
@@ -87,8 +88,9 @@ class FallingBehindTest {
         assertThat(tight.report().sharesHeld()).isEqualTo(kept);
     }
 
-    @Test
-    void copiesAndNetChangesWithTheTailFoldedInHaveTheEffectOfTheEntries() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesAndNetChangesWithTheTailFoldedInHaveTheEffectOfTheEntries(boolean withLargeObjects) {
         var random = new SplittableRandom(1);
         ScriptedProcess watcher = scene.process(yard);
         ScriptedProcess slow = scene.process(yard);
@@ -98,7 +100,12 @@ class FallingBehindTest {
             // The first changes reach the base, and the rest stay in the tail.
             IntStream.range(0, 10).forEach(i -> scene.first.commit(yard, anyChange(random)));
             scene.runMillis(6_000);
-            IntStream.range(0, 50).forEach(i -> scene.first.commit(yard, anyChange(random)));
+            for (int i = 0; i < 50; i++) {
+                if (withLargeObjects && i % 4 == 0) {
+                    scene.first.commit(yard, filler("k" + random.nextInt(16), 200 + random.nextInt(200)));
+                }
+                scene.first.commit(yard, anyChange(random));
+            }
             slow.drain();
             ScriptedProcess newcomer = scene.process(yard);
             scene.runMillis(50);

@@ -68,6 +68,41 @@ class BoundedMemoryTest {
     }
 
     @Test
+    void subscribersThatOpenJustAfterABulkWriteOfLargeObjectsShareThemAndKeepTheirSessions() {
+        assertThat(sessionsDroppedAfterABulkWrite(100, 10_000)).isZero();
+    }
+
+    @Test
+    void subscribersThatOpenJustAfterABulkWriteOfSmallObjectsDoNotAllFoldItAtOnce() {
+        sessionsDroppedAfterABulkWrite(4_000, 1);
+    }
+
+    private static long sessionsDroppedAfterABulkWrite(int objects, int bytesEach) {
+        var story = new Scenario(with(
+                Shape.plain(1, 1, 1),
+                StoreSettings.DEFAULT,
+                SMALL_TAILS.withTail(Micros.ofSeconds(10), 2 << 20),
+                ReplicationSettings.tiny()));
+        SimulatedServer gateway = shrinkHeap(story, story.gateway());
+        SimulatedClient office = story.connect();
+        SharedMap<Integer, String> items = office.share("share0").map("items", Integer.class, String.class);
+        run(story, office, tx -> IntStream.range(0, objects).forEach(key -> items.put(tx, key, "x".repeat(bytesEach))));
+
+        List<CompletableFuture<?>> opens = new ArrayList<>();
+        IntStream.range(0, 30).forEach(subscriber -> opens.add(openSlowly(story)));
+        for (int looks = 0; looks < 6; looks++) {
+            story.passMillis(300);
+            assertThat(gateway.liveBytes()).isLessThan(HEAP_BYTES);
+        }
+
+        story.passMillis(40_000);
+        assertThat(opens).allSatisfy(open -> assertThat(open).isCompleted());
+        return Objects.requireNonNull(story.await(gateway.report()).gateway())
+                .totals()
+                .sessionsDropped();
+    }
+
+    @Test
     void slowSubscribersOfAShareThatHardlyChangesAllKeepTheirSessions() {
         var story = new Scenario(small());
         SimulatedServer gateway = shrinkHeap(story, story.gateway());
@@ -770,6 +805,11 @@ class BoundedMemoryTest {
     }
 
     private static Shape with(Shape plain, StoreSettings store, ReplicationSettings replication) {
+        return with(plain, store, SMALL_TAILS, replication);
+    }
+
+    private static Shape with(
+            Shape plain, StoreSettings store, GatewaySettings gateway, ReplicationSettings replication) {
         return new Shape(
                 plain.replicas(),
                 plain.stores(),
@@ -782,7 +822,7 @@ class BoundedMemoryTest {
                 plain.clockTickMicros(),
                 plain.congestedBytes(),
                 store,
-                SMALL_TAILS,
+                gateway,
                 replication);
     }
 

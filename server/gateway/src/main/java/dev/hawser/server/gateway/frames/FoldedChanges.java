@@ -1,14 +1,17 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.server.gateway.hub.Entries;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Boils some entries down to as few changes as have the same effect, which is nearly always one for each key.
  *
  * <p>Patches stay patches and adds stay adds. So it needs nothing but those entries, and the result is never larger than they are.
+ * Large objects stay in the entries, which all sessions share, until their keys are taken.
  */
 final class FoldedChanges {
     /** A change costs the work of looking at a few keys of a base, and of one more for so many bytes that are copied. */
@@ -26,19 +30,27 @@ final class FoldedChanges {
     /** An entry of the map, its list, and the records of a change. */
     private static final int HELD_BYTES_PER_KEY = 184;
 
+    private static final int LEAST_SHARED_BYTES = 256;
+
+    private final byte[] encoded;
     private final ByteReader log;
     private ByteReader entry = new ByteReader(Fields.NONE);
     private final TreeMap<Key, OfKey> byKey = new TreeMap<>();
     private long entryTime;
     private long bytes;
+    private long sharedBytes;
 
     /** The changes of one key in their order, and the time of the last. */
     static final class OfKey {
         final List<Change> changes = new ArrayList<>(1);
         long time;
+
+        /** A large object that was put before the changes. It is null once the key has been taken. */
+        private @Nullable Slice shared;
     }
 
     FoldedChanges(Entries entries) {
+        encoded = entries.encoded().array();
         log = entries.encoded().reader();
     }
 
@@ -47,6 +59,9 @@ final class FoldedChanges {
         while (entry.hasMore() || log.hasMore()) {
             if (room.work <= 0) {
                 return false;
+            } else if (heldBytes() > room.mostFoldBytes) {
+                room.isFoldHeldUp = true;
+                room.work = 0;
             } else if (entry.hasMore()) {
                 room.work -= WORK_PER_CHANGE + sizeOf(add(Change.read(entry))) / BYTES_PER_WORK;
             } else {
@@ -60,7 +75,7 @@ final class FoldedChanges {
 
     /** Returns about how large the folded changes are. */
     long bytes() {
-        return bytes;
+        return bytes + sharedBytes;
     }
 
     /** Returns at most about how much of the heap they take. */
@@ -81,13 +96,41 @@ final class FoldedChanges {
     /** Removes the changes of the lowest key, and returns them. There must be one. */
     OfKey takeFirst() {
         Map.Entry<Key, OfKey> first = byKey.pollFirstEntry();
-        return first.getValue();
+        OfKey ofKey = first.getValue();
+        Slice shared = ofKey.shared;
+        if (shared != null) {
+            byte[] object = Arrays.copyOfRange(encoded, shared.offset(), shared.offset() + shared.length());
+            Change all = new Change.Put(first.getKey(), object);
+            for (Change change : ofKey.changes) {
+                all = Objects.requireNonNull(combine(all, change));
+            }
+            ofKey.shared = null;
+            ofKey.changes.clear();
+            ofKey.changes.add(all);
+        }
+        return ofKey;
     }
 
+    /** Takes the change that has just been read from the entry. */
     private Change add(Change next) {
         OfKey ofKey = byKey.computeIfAbsent(next.key(), key -> new OfKey());
         ofKey.time = entryTime;
         List<Change> changes = ofKey.changes;
+        if (ofKey.shared != null && (next instanceof Change.Put || next instanceof Change.Delete)) {
+            bytes -= Integer.BYTES + next.key().length();
+            sharedBytes -= ofKey.shared.length();
+            ofKey.shared = null;
+        }
+        if (next instanceof Change.Put put && put.object().length >= LEAST_SHARED_BYTES) {
+            changes.forEach(change -> bytes -= sizeOf(change));
+            changes.clear();
+            // The encoding of a put ends with its object.
+            int length = put.object().length;
+            ofKey.shared = new Slice(encoded, entry.position() - length, length);
+            bytes += Integer.BYTES + next.key().length();
+            sharedBytes += length;
+            return next;
+        }
         Change last = next;
         while (!changes.isEmpty()) {
             Change both = combine(changes.get(changes.size() - 1), last);

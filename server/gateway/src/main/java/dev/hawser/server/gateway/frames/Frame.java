@@ -53,6 +53,7 @@ final class Frame {
     private long tailBytes;
     private boolean begun;
     private boolean bulky;
+    private boolean heldUp;
 
     private Frame(long view) {
         this.view = view;
@@ -134,20 +135,29 @@ final class Frame {
         return bulky;
     }
 
+    /** Tells whether the last part stopped at a fold that was not allowed to grow. */
+    boolean isHeldUp() {
+        return heldUp;
+    }
+
+    /** Returns about how much of the heap its fold takes. Only the first piece has one. */
+    long foldBytes() {
+        return pieces.isEmpty() ? 0 : pieces.element().ownBytes();
+    }
+
     /** Says what it keeps alive, and how much longer it is expected to, given how long it has been under way. */
     OldCopies.Claim claim(long session, long ageMicros) {
-        long ownBytes = (pieces.isEmpty() ? 0 : pieces.element().ownBytes())
-                + (unsent == null ? 0 : unsent.data().array().length);
+        long ownBytes = foldBytes() + (unsent == null ? 0 : unsent.data().array().length);
         double bytesPerMicro = (sentBytes + 1.0) / (ageMicros + HANDICAP_MICROS);
         long leftBytes = Math.max(1, baseBytes + tailBytes - sentBytes);
         return new OldCopies.Claim(session, List.copyOf(versions), ownBytes, leftBytes / bytesPerMicro);
     }
 
     /** Writes the next part, and tells whether that was the last. */
-    boolean writePart(Outlet outlet) {
+    boolean writePart(Outlet outlet, long mostFoldBytes) {
         int partBytes = outlet.partBytes();
         outlet.expect((int) Math.min(tailBytes, partBytes) + END_BYTES);
-        var room = new Piece.Room(partBytes);
+        var room = new Piece.Room(partBytes, mostFoldBytes);
         while (!isEmpty() && room.bytes > 0 && room.work > 0) {
             boolean isInFragments = unsent != null;
             Section section = unsent != null ? unsent : nextSection(room, outlet);
@@ -160,6 +170,7 @@ final class Frame {
             }
         }
         begun = true;
+        heldUp = room.isFoldHeldUp;
         sentBytes += partBytes - room.bytes;
         return isEmpty();
     }

@@ -20,6 +20,11 @@ final class FrameWriter {
     private long beganMicros;
     private boolean stepPosted;
 
+    /** The two parts of the frame's fold: what its last claim has told of, and what has been built since. */
+    private long claimedFoldBytes;
+
+    private long unclaimedFoldBytes;
+
     FrameWriter(Loop loop, Pacer pacer, Outlet outlet, Consumer<Frame> onPartWritten, Consumer<Frame> onWritten) {
         this.loop = loop;
         this.pacer = pacer;
@@ -48,7 +53,13 @@ final class FrameWriter {
 
     OldCopies.@Nullable Claim claim(long session) {
         long ageMicros = loop.nowMicros() - beganMicros;
-        return underWay == null || ageMicros < YOUNG_MICROS ? null : underWay.claim(session, ageMicros);
+        if (underWay == null || ageMicros < YOUNG_MICROS) {
+            return null;
+        }
+        OldCopies.Claim claim = underWay.claim(session, ageMicros);
+        claimedFoldBytes = underWay.foldBytes();
+        countFold();
+        return claim;
     }
 
     void goOn() {
@@ -62,11 +73,23 @@ final class FrameWriter {
     void leaveOut(int share) {
         if (underWay != null) {
             underWay.leaveOut(share);
+            countFold();
         }
     }
 
     void abandon() {
         underWay = null;
+        countFold();
+    }
+
+    private void countFold() {
+        long bytes = underWay == null ? 0 : underWay.foldBytes();
+        claimedFoldBytes = Math.min(claimedFoldBytes, bytes);
+        long grownBytes = bytes - claimedFoldBytes - unclaimedFoldBytes;
+        if (grownBytes != 0) {
+            unclaimedFoldBytes += grownBytes;
+            pacer.oldCopies().addUnclaimed(grownBytes);
+        }
     }
 
     private void writeParts() {
@@ -77,14 +100,24 @@ final class FrameWriter {
         int partsLeft = outlet.partsPerPass();
         do {
             outlet.beginPart();
-            if (frame.writePart(outlet)) {
+            boolean isWritten = frame.writePart(outlet, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
+            countFold();
+            if (isWritten) {
                 underWay = null;
                 onWritten.accept(frame);
                 return;
             }
             onPartWritten.accept(frame);
         } while (--partsLeft > 0 && !frame.isBulky() && !outlet.isCongested());
-        postStep(frame);
+        if (frame.isHeldUp()) {
+            stepPosted = true;
+            loop.schedule(pacer.beatMicros(), () -> {
+                stepPosted = false;
+                goOn();
+            });
+        } else {
+            postStep(frame);
+        }
     }
 
     /** Goes on with the frame in a later task, by when the link has the last part and can tell if it is congested. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,9 +17,18 @@ import java.util.function.LongSupplier;
  * the heap for that frame alone. So the frames are given room in the order in which they are expected to end, and one for which no room is
  * left loses its session. Of frames on equal links the oldest thus finishes, a quick frame is not kept out by slow ones, and one that has
  * stopped is the first to go. Frames of shares that hardly change need next to no room, however many there are.
+ *
+ * <p>Many folds together can fill a heap sooner than a review comes. So what they have built since their last claims has a limit of its
+ * own, at which they wait until frames have ended or have been reviewed.
  */
 public final class OldCopies {
+    /** A fold of this size never waits. */
+    private static final long SMALL_FOLD_BYTES = 16 << 10;
+
+    private static final long LEAST_UNCLAIMED_BYTES = 1 << 20;
+
     private final LongSupplier room;
+    private final AtomicLong unclaimedBytes = new AtomicLong();
     private final Map<Integer, List<Claim>> claimsByLane = new TreeMap<>();
 
     /**
@@ -30,6 +40,17 @@ public final class OldCopies {
 
     public OldCopies(LongSupplier room) {
         this.room = room;
+    }
+
+    /** Counts bytes of folds that no claim has told of, or stops counting them if the number is negative. */
+    void addUnclaimed(long bytes) {
+        unclaimedBytes.addAndGet(bytes);
+    }
+
+    /** Returns how large a fold may become in its next step. Its own bytes are left out, so that one fold alone never waits. */
+    long mostFoldBytes(long ownUnclaimedBytes) {
+        long ofOthers = unclaimedBytes.get() - ownUnclaimedBytes;
+        return ofOthers > LEAST_UNCLAIMED_BYTES && ofOthers > room.getAsLong() / 2 ? SMALL_FOLD_BYTES : Long.MAX_VALUE;
     }
 
     /** Takes all the claims that a lane has now, and returns those of them for which there is no room. */

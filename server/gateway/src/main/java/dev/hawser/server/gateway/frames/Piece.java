@@ -28,7 +28,13 @@ interface Piece {
         int bytes;
         int work = WORK_PER_PART;
 
-        Room(int bytes) {
+        /** A fold that takes more of the heap than this must wait. */
+        final long mostFoldBytes;
+
+        boolean isFoldHeldUp;
+
+        Room(int bytes, long mostFoldBytes) {
+            this.mostFoldBytes = mostFoldBytes;
             this.bytes = bytes;
         }
     }

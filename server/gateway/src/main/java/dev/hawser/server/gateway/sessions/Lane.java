@@ -107,7 +107,7 @@ public final class Lane {
                 shared.accessLog,
                 routes,
                 rounds,
-                new Pacer(loop, shared.settings.beatMicros()),
+                new Pacer(loop, shared.settings.beatMicros(), shared.oldCopies),
                 lateness,
                 new Commits(
                         shared.settings, routes, rounds, shared.catalog, turns, counts, shared.memory, shared.meters),
