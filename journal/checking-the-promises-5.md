@@ -2,7 +2,7 @@
 
 Which of the [65 promises](../docs/promises.md) does the running system keep near the end of the fixes? [The first check](checking-the-promises.md) describes the method, and [verification](../docs/verification.md#each-of-the-65-promises) has the result for each row.
 
-Somebody who wrote none of the code checked `38acef50` and `0d25fe79`. Nothing later was checked. The recorder and the judge were those of [the fourth check](checking-the-promises-4.md), unchanged, with some new scenarios.
+Somebody who wrote none of the code checked `38acef50` and `0d25fe79`. [A shorter check](#again-on-later-code) followed on later code. The recorder and the judge were those of [the fourth check](checking-the-promises-4.md), unchanged, with some new scenarios.
 Every server and client was a process of its own, on five cores. Two runs went at a time, for 13 minutes beside three light ones, and the cores were nearly saturated whenever that was measured. The audit and torture ran without other clusters. Every run is listed here.
 
 **No new bug was found.** Known bugs still break these rows:
@@ -70,3 +70,37 @@ In `sums-spoilt` 6101 the writers left checksums out on purpose. Both the snapsh
 Rows 58, 63 and 65, and most of 59. `peak`, Spring, Kotlin and browsers. The known bugs that are not named above. Real losses of power, reordered packets, and anything that takes over six minutes.
 
 The code of validation, moves, feeds, frames, views, ids, deletions and elections was also read for ways to break it. That gave one lead, which was not run: if stores are added during a split, each side may count a majority and warn nobody. The page on [real time](bugs/views-against-real-time.md) admits that for times, but views may then not hide it either, if a clock leaps too. Its developer has since run that in the simulation (`OrderOfTimesTest.norIfMoreStoresWereAddedOnOneSideThanThereWereBefore`). The times were out of order, and no view on either side showed it. A gateway that hears both sides was not tried.
+
+## Again on later code
+
+Forces, counters' bounds, the gateway's memory, and views and verdicts beside lost groups changed after that. So another tester ran the same recorder and judge again, on six cores of a busy machine, about three runs at a time.
+Torture, the audits and `peak` ran alone. **No new bug was found.** Every run is listed here.
+
+| Commit | Runs that broke no row |
+|---|---|
+| `ff901bea` | With seed 6301: `forced-rival`, `forced-loss`, `forced-moves`, `doubts`, `sums-doubts`, `degraded`, `split-restarts`, `single-copies`, `directory-down`, `lost-denial`, `full-heap`, `everything`, `bounds`, `floors`. With 6302: `gone-for-good`, `slow-link`, and `bounds` twice, as its first run had only 153 commits |
+| `f3beeb4b` | With 6301: `sole-voter`, `late-witness`, `stale-guard` |
+| `7d1a1c50` | With 6303: `forced-rival`, `forced-loss`, `forced-moves`, `full-heap`, `everything`, `floors`, `three-sides`. With 6304: `bounds`, `slow-link` |
+| `0a93908f` | With 6303: `sums`, `sums-huge`. With 6305: `everything`. Each had only 25 s of faults |
+
+Three scenarios are new. In `bounds`, 24 threads add to bounded counters across groups, amid faults and moves. In `floors`, up to three of five stores with one replica are lost amid commits across groups. Calls on a healthy share all committed, and the longest took 3.6 s.
+In `three-sides`, three stores are cut from each other and each goes on alone. Its clocks leap with an even seed.
+
+The known bugs showed as before:
+
+| Commit | Run | Rows that the judge reported |
+|---|---|---|
+| `ff901bea` | `beside-a-lost-group` 6301 | 35 |
+| `ff901bea` | `split-drift` 6302 and `three-sides` 6302 | 10, for times out of order, 27 and 50 times. No view showed it |
+| `f3beeb4b` | `unwitnessed` 6301 | 2, 8, 15, 24, 29 |
+| `f3beeb4b` | `old-voters` 1, again with no final read | 9, 10, 39 |
+| `f3beeb4b` | `second-restart` 6301 | 41 |
+
+| Commit | `hawser` | Result |
+|---|---|---|
+| `2dda0c2a` | `torture --seed 6312 --duration 60s --changes --servers 6 --zones 3` | No violation in 4,629 commits |
+| `2dda0c2a` | `audit --seed 6311 --duration 80s --typescript client/typescript --moves --backups --secure --storm 200` | It ran to its end. All that it exercised was kept, in 29,338 commits |
+| `7d1a1c50` | The same with `--seed 6313 --duration 60s --storm 400` | Likewise, in 23,419 commits, with an old disk and a lost majority. Each of the 400 writers committed four to six times |
+| `f3beeb4b` | `bench peak --seed 6301 --scale 0.03 --rate 0.5 --duration 110s`, on five stores | No violation at 850 commits a second, and all 16 unknowns resolved. Its nine faults were killed, frozen and cut-off leaders, a split, moves, an empty disk and the loss of all stores. 15,296 calls were unfinished, all in the spells with the split, the empty disk and that loss. The longest stall was 14 s. A recorded process beside it broke no row |
+
+Neither audit exercised the large share, lost groups or zones. Faults that last for minutes, hostile clients and [a far server's writers](bugs/a-far-side-holds-views-still.md) were not tried.
