@@ -37,7 +37,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 | Test | The change | Verdict |
 |---|---|---|
-| `LimitsTest.aFewUnreadRepliesInEachOfManySessionsAreLimitedToo` | The expected failure had scripted links, which have no queue. The [fix](bugs/small-buffers-of-many-sessions.md) is in the port, so the test is now in `UnsentBytesTest`, with real links and the same 50 sessions of 200 KB. Its bound is the port's room, and no longer the room for work. | Not yet read by a second person. |
+| `LimitsTest.aFewUnreadRepliesInEachOfManySessionsAreLimitedToo` | The expected failure had scripted links, which have no queue. The [fix](bugs/small-buffers-of-many-sessions.md) is in the port, so the test is now in `UnsentBytesTest`, with real links and the same 50 sessions of 200 KB. Its bound is the port's room, and no longer the room for work. | Checked by a tester, by reading: stricter about the bound, and narrower. The old form could not pass with any fix in the port. The new one demands exactly which two of the 50 stay within 1 MB, and that another identity's older link is spared. But it makes its own account, so no test would fail if the port stopped counting its links, or had too much room. Only runs on real servers show those two. |
 | `object-vectors.test.ts`, the vector "negative zero" | TypeScript must give its bytes when it writes over that value, since it [now writes 0 elsewhere](bugs/a-negative-zero-in-typescript.md). | As strict as the new rule allows. Reading that vector is checked as before, and so are all other vectors, since `encodeOver` with nothing stored is `encodeValue`. Its writing now shows only that the stored bytes are kept. `collections.test.ts` checks the zero that is written elsewhere. |
 | `RaftTest.aCandidateLearnsTheTermOfAVoterThatRefusesItsPoll` | Both running replicas get the order to force. | That is what `force-rejoin` does. With the remedy taken out, the test still fails. |
 | `RaftTest.aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand` | The same. | The same demand. It was not run without its remedy. |
@@ -127,8 +127,9 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `VersionsTest.noneOfThemCanBeChangedOrRemoved` | A change to the value of a key that stands for several went to the first of them, which [could be the wrong one](bugs/keys-that-are-read-as-one-share-a-value.md). The test now demands a refusal. | Checked by a tester: as strict. The old demand was the bug. It still demands that the first value is shown and that a removal is refused, and the story before it demands that an edit beside the key commits. A real server gave the same refusals, and kept both entries. |
 | `VersionsTest.anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped` | The put that removes one stop now keeps the other as it was read, and does not build it. That call [could keep the wrong element](bugs/a-built-element-takes-the-fields-of-another.md), and a new test demands that it is refused. The assertions are the same. | Checked by a tester: as strict about lost fields. The refusal, the unchanged object and the last state are demanded as before, and the last put still shows that a built element keeps the fields of an equal one. It no longer demands that the old call commits, which the fix gives up on purpose. A real server refused a call of the old shape, and took one of the new. |
 | `OrderOfTimesTest.norIfACallOnAThirdSideHasReadIt` and `norIfACallThereHasWrittenOverIt` | These [former expected failures](bugs/views-against-real-time.md) have lost their marks. Each runs as before, and again with a gateway that is 4.5 s late, since the hold of the verdict alone makes the first case pass. The demands are the same, and all four cases fail without the fix. | Checked by a tester: stricter. The case with 1.8 s keeps its steps, its waits of 4 s and 6 s, and its demands. On the commit before the fix, all four cases and the new story of a move failed on the wrong view. |
-| `collections.test.ts`, waiting takers, and `WatchingTest.waitingTransactionGivesUpAtItsDeadlineAndLeavesNothing` | Their calls wait in vain for 2 s, and not for 50 and 300 ms. "Nothing changed" is now said only once a real server has confirmed that the copy is current. On an overloaded machine that took the first over 50 ms, and its refusal as stale was right. The demands are the same. | Not checked yet. |
+| `collections.test.ts`, waiting takers, and `WatchingTest.waitingTransactionGivesUpAtItsDeadlineAndLeavesNothing` | Their calls wait in vain for 2 s, and not for 50 and 300 ms. "Nothing changed" is now said only once a real server has confirmed that the copy is current. On an overloaded machine that took the first over 50 ms, and its refusal as stale was right. The demands are the same. | Checked by a tester, by reading: the old limits were wrong, as the guide allows that refusal and promises no time for the check. The assertions are the same, but the tests are **looser in one point**. Within 2 s an ordinary fresh view confirms the copy, so they would pass without the check of the reads that a short wait sends. `StaleJudgementTest` and `stale-copies.test.ts` still demand that check, of a scripted gateway. |
 
 ## Tests that were only reshaped
 
 `NarrowServerLinkTest`, `SlowHandoffsTest`, `BackToNormalTest`, `HotKeyBacklogTest`, `ForcingTest`, `HeartbeatsTest`, `LedgerTest`, `deleted-share.test.ts` and `edits.test.ts` lost lines when they were adapted to later fixes. A second person read those changes, and found each test as strict as before.
+A tester read the later changes to `LimitsTest`, `HeldBytesTest` (once `PartialMessagesTest`), `PathsTest`, `CutOffGatewayTest`, `LatestTimesTest` and `LargeSharesTest`, and found each as strict or stricter: they follow new signatures, move a setup unchanged into helpers, add cases, or take the mark off an expected failure whose demands stay.

@@ -13,3 +13,5 @@ Reports: none. Harm: crash. State: fixed.
 **Cost.** None.
 
 **Test.** `MessageDecoderTest`, which failed before.
+
+**Review.** A tester reran the attack with the pause on real servers of 256 MB, twice with four gateway threads and once with two. Each server lived, and no honest commit failed, though the slowest took 5 to 9 s on busy cores.

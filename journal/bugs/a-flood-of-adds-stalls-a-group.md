@@ -14,4 +14,10 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Test.** `ApplierTest.anAddDoesNotWalkThroughThousandsThatArePrepared`, which failed before.
 
-**Review.** A tester read the old and new checks side by side, and found that they give the same answers. On three real servers, of which two were killed in turn, 31,891 adds over two groups committed, most under random bounds. Replayed by their times, all bounds held and the sum was right. Four reruns of the flood, on five busy cores, had no election. But the fix does not end the overload: in two, thousands of the flood's commits were refused as unavailable, and in the others the gateways ended sessions, once also another identity's, as they could reach no leader. A flood of puts also lost sessions that way. The two runs with refusals sent commits twice and took the first answer, and their counters were higher than the commits so counted. A second copy that commits would explain that, but it was not shown.
+**Review.** A tester read the old and new checks side by side, and found that they give the same answers. On three real servers, of which two were killed in turn, 31,891 adds over two groups committed, most under random bounds. Replayed by their times, all bounds held and the sum was right. Four reruns of the flood, on five busy cores, had no election. But the fix does not end the overload: in two, thousands of the flood's commits were refused as unavailable, and in the others the gateways ended sessions, once also another identity's, as they could reach no leader. A flood of puts also lost sessions that way. The two runs with refusals sent commits twice and took the first answer, and their counters were higher than the commits so counted.
+
+A second tester settled that: **nothing took effect twice, and no refused call took effect.** Eight floods on three real servers, three of them smaller and with pauses, recorded every answer for 591,000 ids, and resolved them all.
+Each commit also wrote a key of its own. Every time, the counter, the keys and the ids that resolved as committed agreed. No id took effect that was denied, or of which every copy was refused.
+One run had the excess again: 8,192 ids were sent twice in one session, got one refusal and no other answer, and had committed. By reading, the gateway had forgotten the first copy in silence, as it does when a group seems out of reach, and refused the second.
+The script was wrong to take that for a verdict, but the [wire format](../../docs/wire-format.md#committing) then warned only of copies from an earlier session. Both libraries count their copies.
+Of 48,510 calls of the Java library amid pauses, none of the 8,599 that were refused took effect. The TypeScript library was only read. The five large floods all lost sessions, as above.

@@ -22,3 +22,8 @@ With 100 honest subscribers and two backups beside the attack, only hostile link
 **Test.** `WatchdogTest`, `ServerConfigTest.aSmallHeapTakesFewerClientsByDefault` and `UnsentBytesTest`. The simulation's links do not have the account of unsent bytes.
 
 **Review.** A tester found that the first fix still let 3,070 sessions end a real server of 256 MB: in one run of two, and in both in which it was paused for under half a second while they sent. Closed connections kept their half messages until the loop had read all its other sockets. `MessageDecoder` now drops them at once (`MessageDecoderTest`). On that fix the server lived through the paused case, once. Several gateway threads were not tried, nor the attack on the sending side. A run of 100 honest writers behind slow links had reconnects and a few unknown outcomes, on busy cores, both before and after the first fix.
+
+A second tester tried the sending side on real secured servers with four gateway threads, once for each case, and found no fault.
+With 256 MB, 1,200 deaf WebSockets asked for lists: 756 were ended, 58 MB stayed live, and no honest commit failed. When 1,200 deaf sessions asked during a pause, the limit on requests refused them first.
+Beside 1,566 deaf WebSockets, 40 honest ones read slowly or stalled for 3 s under large writes. The rule ended 1,236 links, none of them honest.
+With 200 or 300 such subscribers and no attack, in three runs, it ended none, so honest clients that reach this limit were not seen. But many of them lost their sessions, most with the older goodbye that there is no memory to keep their old state: 141 of 200 with 256 MB, against 114 on a build from before both fixes, on busy cores.
