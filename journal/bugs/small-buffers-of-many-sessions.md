@@ -27,3 +27,4 @@ A second tester tried the sending side on real secured servers with four gateway
 With 256 MB, 1,200 deaf WebSockets asked for lists: 756 were ended, 58 MB stayed live, and no honest commit failed. When 1,200 deaf sessions asked during a pause, the limit on requests refused them first.
 Beside 1,566 deaf WebSockets, 40 honest ones read slowly or stalled for 3 s under large writes. The rule ended 1,236 links, none of them honest.
 With 200 or 300 such subscribers and no attack, in three runs, it ended none, so honest clients that reach this limit were not seen. But many of them lost their sessions, most with the older goodbye that there is no memory to keep their old state: 141 of 200 with 256 MB, against 114 on a build from before both fixes, on busy cores.
+Once folds shared their large objects, that run lost 83, and one with 300 WebSockets lost 251, again none to this rule. Beside 1,959 deaf plain connections, 40 honest ones were all kept.
