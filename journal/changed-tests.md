@@ -123,6 +123,7 @@ Not listed are new cases, and changes that only follow a new signature, message 
 | `SlowLeaderTest.aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody` | It measured one second, with logs of 100 entries. Those keep overtaking the slow server, which then fetches checkpoints, and the rate dips for 0.3 s when these reach a certain size. The old code had that dip in nearly all of 31 seeds, just after that second. [Larger outcomes](bugs/views-against-real-time.md) brought it 1.4 s sooner, and 7 of the 31 failed. With checkpoints as far apart as they are shipped there is no dip, and 20 seeds gave the same rates before and after. The story now demands the same 80% in each of three seconds with those, and a second story demands it of the three together with tiny logs. | Checked by a tester: stricter with the shipped checkpoints, but **looser with tiny logs**, where one second may now fall well below 80% if the other two make up for it. The old demand fails narrowly: the seconds have 257, 290 and 290 commits against a calm 324. With no groups in the ledger they have 290, 266 and 291 against 326. So the dip was there before, and is now earlier and, by whole seconds, a little deeper. A lasting slowdown fails both stories. The other seeds were not run. *Since then,* `norForAMoment` makes the old demand with tiny logs of each of eight seconds, as an expected failure of the [open bug](bugs/planned-changes-on-busy-cores.md) that has the brake. Checked by a second tester: it keeps the old demand on record, and fails for the stated reason (257 where more than 259 are due). But it makes up for the looser story **only in part**, as an expected failure is as content with a deeper dip. With tiny logs only the sum holds a single second up, to about 40%. A passing floor for each second, such as 75%, would close most of that gap. As that tester advised, the passing story now also demands 75% of each second. |
 | `RivalOfARecalledDrainTest` | The [expected failure](bugs/a-forced-old-replica-beats-a-recalled-one.md) has lost its mark, and shares its setup with three new stories. The other stores now run on behind a cut while the old replica is forced. It demands that both commits succeed, that the count rises by one, and that `status` names the stopped replica. The old form is back beside it as `soItDoesAfterAPowerCutOfAllServers`, with its faults and demands unchanged. | Checked by a tester: stricter, as the old form passed if either commit failed. The old form, without its mark, also passes on the fixed code, with both commits confirmed. |
 | `RivalOfARecalledDrainTest.aFurtherForceLosesNothingIfServersFailWhenTheSidesMeet` | The expected failure has lost its mark. Its faults are the same, but the further force is now [refused](bugs/a-forced-old-replica-beats-a-recalled-one.md). So it demands that refusal and its reason, switches the forced server off, and forces again. It demands the same count as before, and again once that server has returned. | Checked by a tester: as strict. The faults and the count are the same, and it fails if the first force is obeyed. It no longer demands that one force is enough, which is the fix's recorded cost. It adds the refusal, its reason in `status`, and the return of the forced server. |
+| `RivalOfARecalledDrainTest.statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed` | The [expected failure](bugs/status-advises-giving-up-a-rightful-force.md) has lost its mark. It forbids "two histories" in place of "To keep those commits, switch off", and demands "has stopped". | Stricter. The old words came only in the message about two histories, and are now gone from it, so the old assertion could no longer fail. The story is the same. The second assertion adds nothing, as `assertNothingIsLostBy` already demands the stopped replica. |
 | `ForgottenDrainTest` | The lost group of `loseAnAddedGroup` now holds a share, and the other shares get later commits. The [former expected failure](bugs/a-forced-directory-forgets-a-drain.md) also demands that all of those are kept. | Checked by a tester: stricter, as it only adds demands. All eight old stories, without the mark, also pass on the fixed code. |
 | `VersionsTest.noneOfThemCanBeChangedOrRemoved` | A change to the value of a key that stands for several went to the first of them, which [could be the wrong one](bugs/keys-that-are-read-as-one-share-a-value.md). The test now demands a refusal. | Checked by a tester: as strict. The old demand was the bug. It still demands that the first value is shown and that a removal is refused, and the story before it demands that an edit beside the key commits. A real server gave the same refusals, and kept both entries. |
 | `VersionsTest.anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped` | The put that removes one stop now keeps the other as it was read, and does not build it. That call [could keep the wrong element](bugs/a-built-element-takes-the-fields-of-another.md), and a new test demands that it is refused. The assertions are the same. | Checked by a tester: as strict about lost fields. The refusal, the unchanged object and the last state are demanded as before, and the last put still shows that a built element keeps the fields of an equal one. It no longer demands that the old call commits, which the fix gives up on purpose. A real server refused a call of the old shape, and took one of the new. |

@@ -14,3 +14,8 @@ Also, `force-rejoin` told the operator to restart the applications while the for
 **Cost.** One more field in a server's report. `force-rejoin` may return two seconds later.
 
 **Test.** In `RivalOfARecalledDrainTest`, `statusDoesNotAdviseGivingUpWhatARightlyForcedGroupHasConfirmed` was the tester's expected failure, and now demands more. `statusSaysThatTheGroupServesOnlyOnceItsForcedLeaderHasAskedTheOthers` has the wait.
+
+**Review.** A tester ran the first case twice on seven real servers. When the server returned, `status` reported only its stopped replica, and the count stayed at 301. One run went on to follow the old advice, which nothing gave any more, and that still took the count to 2.
+On four servers, a rightful force of the directory and a group kept its later commit too. In all three runs `force-rejoin` reported the wait before it returned, and a client that was started afterwards read and committed.
+The other run of the first case paused the leader, which changed nothing, and then restarted both forced servers while the stopped replica still had its folder. The group then had no leader, as before this fix, and `status` spoke of two histories and refused a force, but advised neither side.
+Emptying the returned server and forcing again brought back 301. The tester only read the change and its two tests.
