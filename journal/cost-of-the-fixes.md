@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](bugs/README.md) says what its fix costs in availability, formats and round trips. This page has the speed of all of them together, as far as commit 7918b420. The fixes that later reviews added are not in it.
+Each [bug's page](bugs/README.md) says what its fix costs in availability, formats and round trips. This page has the speed of all of them together, at several commits. [The last section](#at-the-release) is of the release.
 
 We ran 022522e1 and 7918b420 in turn, three times each, on one machine with 32 cores. Nothing was tuned. The runs were short:
 
@@ -65,3 +65,21 @@ This was run for 022522e1 and 6cd798f6, in turn, three times each. No run had a 
 | Seconds for which the cores waited for their host | 12; 18; 15 | 8; 21; 33 |
 
 Every run of the new code was slower than every run of the old.
+
+## At the release
+
+The first four commands were run for 022522e1 and d9f15e20, in turn, three times each. One fix of the gateway's memory came later. This machine was about half as fast as the earlier ones, so compare only within the table.
+
+| | 022522e1 | d9f15e20 |
+|---|---|---|
+| A lone commit, median ms until durable | 3.41; 3.39; 2.74 | 4.83; 4.80; 4.32 |
+| The same until confirmed | 5.12; 5.09; 3.94 | 5.98; 5.89; 5.15 |
+| `moves`, commits a second | 28,800; 42,507; 52,548 | 42,496; 38,932; 37,917 |
+| `storm`, commits a second | 183; 349; 349 | 310; 321; 329 |
+| `peak`, median ms until a local move is confirmed | 96; 37; 46 | 137; 27; 39 |
+| `peak`, p99 of a local move in ms, until it is visible | 293; 110; 161 | 819; 147; 181 |
+| `peak`, commits a second of the hot header, of 100 offered | 16; 87; 63 | 11; 50; 38 |
+| `peak`, calls that did not commit | 6,016; 19; 18 | 10,000; 217; 337 |
+| Seconds for which the cores waited for their host | 699; 60; 21 | 183; 22; 39 |
+
+By the medians, a lone commit takes 0.8 ms longer, and `moves` and `storm` each make 8% fewer commits. **Under `peak` the hot header takes two fifths fewer commits,** and neither build kept up with it on this machine. The host was busy in the first pair. No run had a violation.

@@ -1,6 +1,6 @@
 # A flood of adds to one counter, in commits over two groups, costs a group its leader
 
-Reports: none. Harm: broken promise. State: fixed.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** a tester of hostile connections.
 
@@ -21,3 +21,7 @@ Each commit also wrote a key of its own. Every time, the counter, the keys and t
 One run had the excess again: 8,192 ids were sent twice in one session, got one refusal and no other answer, and had committed. By reading, the gateway had forgotten the first copy in silence, as it does when a group seems out of reach, and refused the second.
 The script was wrong to take that for a verdict, but the [wire format](../../docs/wire-format.md#committing) then warned only of copies from an earlier session. Both libraries count their copies.
 Of 48,510 calls of the Java library amid pauses, none of the 8,599 that were refused took effect. The TypeScript library was only read. The five large floods all lost sessions, as above.
+
+**What is left.** The ended sessions. Their cause is probably plain overload, but it was not traced, and no fix was tried. The simulation charges no processor time for a message, and real servers do not show it every time, so this is the one open bug without an expected failure.
+
+**For users.** A client of your own making that sends tens of thousands of commits at once to servers on saturated cores can make a gateway lose touch with the leaders for some seconds, and end the sessions of others, who must then reconnect.
