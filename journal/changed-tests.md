@@ -134,3 +134,5 @@ Not listed are new cases, and changes that only follow a new signature, message 
 
 `NarrowServerLinkTest`, `SlowHandoffsTest`, `BackToNormalTest`, `HotKeyBacklogTest`, `ForcingTest`, `HeartbeatsTest`, `LedgerTest`, `deleted-share.test.ts` and `edits.test.ts` lost lines when they were adapted to later fixes. A second person read those changes, and found each test as strict as before.
 A tester read the later changes to `LimitsTest`, `HeldBytesTest` (once `PartialMessagesTest`), `PathsTest`, `CutOffGatewayTest`, `LatestTimesTest` and `LargeSharesTest`, and found each as strict or stricter: they follow new signatures, move a setup unchanged into helpers, add cases, or take the mark off an expected failure whose demands stay.
+
+A second person also read the additions to `FallingBehindTest`, its scripted helpers and the simulation's `Meshes`, and found the old cases as strict as before.

@@ -15,8 +15,8 @@ Do new seeds still find bugs after all the fixes? We meant to run 100,000 on the
 
 `StormTest` ran seeds 7000000 to 7059999 of each of its seven kinds, on the final code of replication. Six kinds passed. **Eleven seeds failed in the seventh,** which forces random replicas under a few kinds of fault, also beside a stand-in.
 
-- Nine, such as 7000588, pass if no empty replica of a group of one is forced. In the two that were traced, the only holder was down, and the storm forced former holders that had discarded the group. `force-rejoin` orders only holders.
-- In 7046424, commands were lost that the leader and a stand-in had confirmed. The leader was then down, and the storm's force does not survey the stand-in.
-- In 7000793, a replica stopped and kept its files after several such forces. That was not traced to its end.
+- Nine, such as 7000588, pass if no empty replica of a group of one is forced. In the two that were traced, the only copy was down, and the storm forced servers that had discarded the group.
+- In 7046424, commands were lost that the leader had confirmed with a server that had a stand-in. The leader was then down, and nobody else could reach that server. The seed passes if it is surveyed, or in reach.
+- In 7000793, a stand-in rightly stopped after such a force, and no command was lost.
 
-So the storm seems to force where an operator would be accepting a loss, and then to demand that there is none. Nobody else has checked that reading, and the test is unchanged. These seeds are not among those that the build runs.
+So the storm forces where an operator would be accepting a loss, and then demands that there is none. A second person traced the three seeds that are named here, and found no commit lost that a server in reach had. The real command would lose the same. The test is unchanged. These seeds are not among those that the build runs.
