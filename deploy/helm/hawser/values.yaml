@@ -33,6 +33,8 @@ security:
   # Required with security: either the public keys that sign access tokens, as JWKS or PEM, or the https address of a JWKS.
   tokenKeys: ""
   jwksUrl: ""
+  # What a token's aud must hold. It is required with jwksUrl. With tokenKeys, the default is "hawser".
+  tokenAudience: ""
 
 # No two servers share a node. Turn this off only for a trial on fewer nodes than servers.
 oneServerPerNode: true

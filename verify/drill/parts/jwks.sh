@@ -11,7 +11,7 @@ issue_token() { hawser security token --folder signer --minutes 1 load 'write:be
 
 # The issuer's certificate is from a private authority, so the servers' JVMs must be told of that.
 use_issuer() {
-  sed -i 's|^token-key = .*|jwks-url = "https://port-8:8443/jwks.json"|' "port-$1/etc/hawser/hawser.toml"
+  sed -i 's|^token-key = .*|jwks-url = "https://port-8:8443/jwks.json"\ntoken-audience = "hawser"|' "port-$1/etc/hawser/hawser.toml"
   cp issuer.p12 "port-$1/etc/hawser/"
   mkdir "port-$1/etc/systemd/system/hawser.service.d"
   printf '[Service]\nEnvironment="HAWSER_JAVA_OPTS=%s"\n' \

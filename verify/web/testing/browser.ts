@@ -1,13 +1,21 @@
-import { existsSync } from 'node:fs';
+import { createHash, X509Certificate } from 'node:crypto';
+import { existsSync, readFileSync } from 'node:fs';
 import { delimiter, join } from 'node:path';
 import { type Browser, chromium } from 'playwright-core';
 
-export function launchBrowser(): Promise<Browser> {
+/** Starts Chromium. It trusts the servers that have the key of the certificate, if a PEM file is named. */
+export function launchBrowser(certificateFile?: string): Promise<Browser> {
   const folders = (process.env.PATH ?? '').split(delimiter);
   const onPath = ['chromium', 'chromium-browser', 'google-chrome'].flatMap((name) =>
     folders.map((it) => join(it, name)),
   );
   const executablePath = process.env.CHROMIUM ?? onPath.find((file) => existsSync(file));
   if (!executablePath) throw new Error('These tests need Chromium on the PATH, or named by $CHROMIUM.');
-  return chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic'] });
+  const trust = certificateFile ? [`--ignore-certificate-errors-spki-list=${keyHashOf(certificateFile)}`] : [];
+  return chromium.launch({ executablePath, args: ['--disable-gpu', '--disable-quic', ...trust] });
+}
+
+function keyHashOf(certificateFile: string): string {
+  const key = new X509Certificate(readFileSync(certificateFile)).publicKey.export({ type: 'spki', format: 'der' });
+  return createHash('sha256').update(key).digest('base64');
 }

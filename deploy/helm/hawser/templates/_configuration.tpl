@@ -16,8 +16,13 @@ security.authority = "../tls/ca.crt"
 {{- fail "Set either security.tokenKeys or security.jwksUrl, so that the servers can check access tokens." }}
 {{- else if .tokenKeys }}
 security.token-key = "token-keys"
+{{- else if empty .tokenAudience }}
+{{- fail "Set security.tokenAudience to what a token's aud must hold, or the servers would take tokens that were made for other services." }}
 {{- else }}
 security.jwks-url = {{ quote .jwksUrl }}
+{{- end }}
+{{- if .tokenAudience }}
+security.token-audience = {{ quote .tokenAudience }}
 {{- end }}
 {{- else }}
 security.allow-unsecured-network = true

@@ -10,10 +10,16 @@ export interface Port {
   readonly cable: Cable;
 }
 
+/** What the page's own server tells it. A secured cluster needs `wss://` addresses, and the planner's token. */
+export interface Config {
+  readonly gateways: readonly string[];
+  readonly token?: string;
+}
+
 export async function openPort(planner: string): Promise<Port> {
-  const { gateways }: { gateways: string[] } = await (await fetch('/config.json')).json();
+  const { gateways, token }: Config = await (await fetch('/config.json')).json();
   const cable = new Cable();
-  const hawser = await Hawser.connect(gateways, { openSocket: (url) => cable.open(url) });
+  const hawser = await Hawser.connect(gateways, { token, openSocket: (url) => cable.open(url) });
   const shares = await hawser.open(await hawser.list('port/'));
   const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
   return { hawser, areas, planner, cable };

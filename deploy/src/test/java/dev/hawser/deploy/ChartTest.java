@@ -89,6 +89,8 @@ class ChartTest {
     void securityIsOnUnlessItIsSwitchedOff() throws IOException {
         assertThatThrownBy(() -> render("")).hasMessageContaining("Set either security.tokenKeys");
         assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys'}"))
+                .hasMessageContaining("Set security.tokenAudience");
+        assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys', tokenAudience: port}"))
                 .hasMessageContaining("Set security.tlsSecret");
 
         assertThat(load(first(render("security: {enabled: false}"), ConfigMap.class))
@@ -102,7 +104,7 @@ class ChartTest {
                 servers: 5
                 heapMiB: 16384
                 storage: {className: ssd}
-                security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys'}
+                security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys', tokenAudience: port}
                 nodeSelector: {disk: ssd}
                 tolerations: [{key: dedicated, operator: Exists}]
                 podAnnotations: {team: port}

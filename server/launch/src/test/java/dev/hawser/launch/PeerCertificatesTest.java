@@ -25,6 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -102,7 +105,17 @@ class PeerCertificatesTest {
         assertThatThrownBy(() -> tls(config(2, "foreign"))).isInstanceOf(StartupException.class);
     }
 
+    /** Chromium would cancel its WebSocket if it were asked, whether or not it has a certificate. */
+    @Test
+    void aCallerThatDoesNotUseTheServersNameIsNotAskedForItsCertificate() throws Exception {
+        assertThat(greetAs("server", "localhost")).contains("a server needs a certificate");
+    }
+
     private String greetAs(@Nullable String certificate) throws IOException {
+        return greetAs(certificate, ServerTls.PEER_NAME);
+    }
+
+    private String greetAs(@Nullable String certificate, String serverName) throws IOException {
         var builder = SslContextBuilder.forClient()
                 .trustManager(folder.resolve("authority.pem").toFile());
         if (certificate != null) {
@@ -110,8 +123,11 @@ class PeerCertificatesTest {
                     folder.resolve(certificate + ".pem").toFile(),
                     folder.resolve(certificate + ".key").toFile());
         }
-        try (Socket socket =
+        try (var socket = (SSLSocket)
                 ((JdkSslContext) builder.build()).context().getSocketFactory().createSocket()) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(serverName)));
+            socket.setSSLParameters(parameters);
             return greet(socket);
         }
     }
@@ -121,7 +137,7 @@ class PeerCertificatesTest {
         socket.connect(Addresses.resolve(address));
         var greeting =
                 ByteBuffer.allocate(47).putInt(Preamble.PEER.magic()).putInt(35).putInt(-1);
-        greeting.putInt(4)
+        greeting.putInt(5)
                 .putLong(0)
                 .putInt(2)
                 .putLong(7)
@@ -154,7 +170,9 @@ class PeerCertificatesTest {
                         "security.authority",
                         folder.resolve("authority.pem").toString(),
                         "security.jwks-url",
-                        "https://unused"));
+                        "https://unused",
+                        "security.token-audience",
+                        "port"));
     }
 
     private static ServerTls tls(ServerConfig config) {

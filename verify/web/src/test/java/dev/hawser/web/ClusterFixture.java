@@ -2,6 +2,8 @@ package dev.hawser.web;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.Hawser;
+import dev.hawser.bench.plan.Access;
+import dev.hawser.demo.harbour.Harbour;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.TrialSecurity;
@@ -9,8 +11,10 @@ import dev.hawser.testkit.TestCluster;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * A cluster for a TypeScript test. It prints its addresses, answers each line of input with one of output, and ends
@@ -19,11 +23,15 @@ import java.util.Arrays;
 public final class ClusterFixture {
     private ClusterFixture() {}
 
-    /** Takes {@code plain} or {@code secured} for one server in this process, or {@code replicated} for three apart. */
+    /**
+     * Takes {@code plain} or {@code secured} for one server in this process, {@code replicated} for three apart, or {@code
+     * secured-port} and the console's folder for the demo's port on three secured ones.
+     */
     public static void main(String[] args) throws Exception {
         switch (args[0]) {
             case "plain" -> servePlain();
             case "secured" -> serveSecured();
+            case "secured-port" -> serveSecuredPort(Path.of(args[1]));
             default -> serveReplicated();
         }
     }
@@ -71,6 +79,35 @@ public final class ClusterFixture {
                 }
                 default -> throw new IllegalArgumentException("There is no command " + words[0]);
             });
+        }
+    }
+
+    private static void serveSecuredPort(Path console) throws Exception {
+        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).secured().jvmOptions("-Xmx512m"));
+                Hawser hawser = Access.to(cluster).builder().connect()) {
+            TrialSecurity security = cluster.folder().security().orElseThrow();
+            var harbour = new Harbour(cluster, System.out::println);
+            ForkJoinPool.commonPool().execute(() -> keepWorking(harbour, console));
+            converse(cluster.addresses(), words -> switch (words[0]) {
+                case "certificate" -> security.folder().resolve("server.pem");
+                case "token" -> security.token(words[1], Duration.ofHours(1), "write:port/*");
+                case "kill-leader-of" -> {
+                    int leader = hawser.locate(words[1]).leader();
+                    cluster.server(leader).kill();
+                    yield leader;
+                }
+                default -> throw new IllegalArgumentException("There is no command " + words[0]);
+            });
+        }
+        // The port's threads would keep the process alive.
+        System.exit(0);
+    }
+
+    private static void keepWorking(Harbour harbour, Path console) {
+        try {
+            System.out.println("FAILED: " + harbour.serve(console, 0));
+        } catch (Exception failure) {
+            System.out.println("FAILED: " + failure);
         }
     }
 

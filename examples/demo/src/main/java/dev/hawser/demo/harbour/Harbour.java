@@ -2,6 +2,7 @@ package dev.hawser.demo.harbour;
 
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
+import dev.hawser.bench.plan.Access;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import java.io.IOException;
@@ -31,14 +32,15 @@ public final class Harbour {
 
     /** Returns only if a container is lost or doubled, and then says how. */
     public String serve(Path consoleFiles, int port) throws IOException, InterruptedException, OutcomeUnknownException {
-        try (Hawser hawser = Hawser.connect(cluster.addresses());
+        Access access = Access.to(cluster);
+        try (Hawser hawser = access.builder().connect();
                 var traffic = new Traffic();
                 var console = new ConsoleServer(consoleFiles, port, cluster.addresses())) {
             List<Area> areas = Area.openAll(hawser);
             Set<String> numbers = hawser.transact(tx -> Stock.load(tx, areas));
             var auditor = new Auditor(areas, numbers);
             hawser.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> auditor.check(snapshot));
-            traffic.start(cluster.addresses(), failure -> news.accept("A simulated job failed: " + failure));
+            traffic.start(access, failure -> news.accept("A simulated job failed: " + failure));
 
             news.accept(
                     "Cranes and carriers are moving " + numbers.size() + " containers in " + areas.size() + " shares");

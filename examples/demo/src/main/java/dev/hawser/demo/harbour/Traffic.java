@@ -6,6 +6,7 @@ import dev.hawser.Outcome;
 import dev.hawser.ShareUnavailableException;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.bench.plan.Access;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -33,9 +34,9 @@ final class Traffic implements AutoCloseable {
     private final LongAdder commits = new LongAdder();
 
     /** Starts every role. One that fails for an unexpected reason reports it, and goes on. */
-    void start(String addresses, Consumer<RuntimeException> onFailure) {
+    void start(Access access, Consumer<RuntimeException> onFailure) {
         for (Role role : ROLES) {
-            Hawser hawser = Hawser.connect(addresses);
+            Hawser hawser = access.builder().connect();
             connections.add(hawser);
             var crew = new Crew(role.name(), hawser);
             threads.scheduleWithFixedDelay(

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +31,11 @@ public final class FileDisk implements Disk, Closeable {
      */
     private static final int MAX_TRANSFER_BYTES = 64 << 10;
 
+    private static final Set<PosixFilePermission> PRIVATE_FOLDER = PosixFilePermissions.fromString("rwx------");
+    private static final FileAttribute<?> PRIVATE_FILE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    private static final int STICKY_BIT = 0b1_000_000_000;
+
     /** The folders that this process holds. Merely trying a lock again would release it when the try is closed. */
     private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
 
@@ -40,7 +48,10 @@ public final class FileDisk implements Disk, Closeable {
         this.lock = lock;
     }
 
-    /** Creates the folder if it is missing, and locks it until {@link #close} or the end of the process. */
+    /**
+     * Creates the folder if it is missing, makes it private to this user, and locks it until {@link #close} or the end
+     * of the process.
+     */
     public static FileDisk lock(Path folder) throws IOException {
         create(folder.toAbsolutePath());
         Path real = folder.toRealPath();
@@ -65,12 +76,35 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     private static FileChannel takeLock(Path folder) throws IOException {
-        var channel = FileChannel.open(folder.resolve(LOCK_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
+        FileChannel channel = openPrivately(folder.resolve(LOCK_NAME));
+        try {
+            if (channel.tryLock() == null) {
+                throw inUse();
+            }
+            makePrivate(folder);
+            return channel;
+        } catch (IOException e) {
             channel.close();
-            throw inUse();
+            throw e;
         }
-        return channel;
+    }
+
+    /**
+     * Leaves alone a folder that is somebody else's, as a volume's root may be, or that users share, as the sticky bit
+     * says. The files in it are private all the same.
+     */
+    private static void makePrivate(Path folder) throws IOException {
+        boolean ours = Files.getOwner(folder).equals(Files.getOwner(folder.resolve(LOCK_NAME)));
+        if (ours && ((int) Files.getAttribute(folder, "unix:mode") & STICKY_BIT) == 0) {
+            Files.setPosixFilePermissions(folder, PRIVATE_FOLDER);
+        }
+    }
+
+    private static FileChannel openPrivately(Path file) throws IOException {
+        return FileChannel.open(
+                file,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                PRIVATE_FILE);
     }
 
     private static IOException inUse() {
@@ -97,8 +131,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(FileChannel.open(
-                folder.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        return new OpenFile(openPrivately(folder.resolve(name)));
     }
 
     @Override

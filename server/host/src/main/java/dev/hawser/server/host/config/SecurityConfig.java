@@ -45,6 +45,11 @@ public record SecurityConfig(
         if (settings.has(TOKEN_KEY) == settings.has(JWKS_URL)) {
             settings.reject(TOKEN_KEY, "or '" + JWKS_URL + "' must be set, and not both");
         }
+        if (settings.has(JWKS_URL)) {
+            settings.require(
+                    AUDIENCE,
+                    "an identity provider signs for many services with the same keys, so name what a token's 'aud' must hold for this cluster");
+        }
         Optional<URI> keyFile = settings.readableFile(TOKEN_KEY).map(Path::toUri);
         Optional<URI> keyAddress = settings.text(JWKS_URL).map(url -> jwksAddress(settings, url));
         return new SecurityConfig(

@@ -21,7 +21,6 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     static final int MAX_FIRST_MESSAGE_BYTES = 21 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-    private static final int MAX_STRANGER_BYTES = 2 * MAX_FIRST_MESSAGE_BYTES;
     private static final int MIN_BYTES_PER_PERIOD = 16 << 10;
     private static final int UNCOUNTED_PARTIAL_BYTES = 4 << 10;
 
@@ -34,6 +33,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private final Duration patience;
     private @Nullable Future<?> check;
     private boolean stranger = true;
+    private int maxStrangerBytes = 2 * MAX_FIRST_MESSAGE_BYTES;
     private long messages;
     private long partialBytes;
 
@@ -53,6 +53,11 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     void chargeTo(Supplier<Object> holder) {
         this.holder = holder;
+    }
+
+    /** Makes room for what a protocol sends ahead of its first message. */
+    void allowPreface(int bytes) {
+        maxStrangerBytes += bytes;
     }
 
     /** Is told of each whole message. */
@@ -103,7 +108,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
         if (partialBytes == 0) {
             return;
         }
-        if (stranger && partialBytes > MAX_STRANGER_BYTES) {
+        if (stranger && partialBytes > maxStrangerBytes) {
             drop("its first message is too large");
             return;
         }

@@ -9,11 +9,15 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -28,6 +32,11 @@ import java.util.regex.Pattern;
 /** Upgrades an HTTP request to a WebSocket, and then carries one message in each binary frame. */
 final class WebSocketMessages extends ChannelDuplexHandler {
     private static final String PATH = "/hawser";
+    private static final int MAX_ADDRESS_BYTES = 16 << 10;
+
+    /** A browser sends every cookie of the host, whatever the port, and those of a single sign-on are large. */
+    private static final int MAX_HEADER_BYTES = 64 << 10;
+
     private static final int CONTROL_HEADER_BYTES = 6;
     private static final Pattern LOCAL_ORIGIN = Pattern.compile("https?://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?");
 
@@ -43,8 +52,11 @@ final class WebSocketMessages extends ChannelDuplexHandler {
     }
 
     static void addTo(ChannelPipeline pipeline, Watchdog watchdog, boolean anyOrigin, Runnable onUpgraded) {
+        watchdog.allowPreface(MAX_ADDRESS_BYTES + MAX_HEADER_BYTES);
         pipeline.addLast(
-                new HttpServerCodec(),
+                new HttpServerCodec(new HttpDecoderConfig()
+                        .setMaxInitialLineLength(MAX_ADDRESS_BYTES)
+                        .setMaxHeaderSize(MAX_HEADER_BYTES)),
                 new HttpObjectAggregator(0),
                 new WebSocketFrameAggregator(NettyLink.MAX_MESSAGE_BYTES),
                 new WebSocketMessages(watchdog, anyOrigin, onUpgraded));
@@ -78,7 +90,20 @@ final class WebSocketMessages extends ChannelDuplexHandler {
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         var handshaker = new WebSocketServerHandshakerFactory(PATH, null, false, NettyLink.MAX_MESSAGE_BYTES)
                 .newHandshaker(request);
-        if (!request.uri().equals(PATH)
+        Throwable flaw = request.decoderResult().cause();
+        if (flaw instanceof TooLongHttpHeaderException) {
+            answer(
+                    context,
+                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                    "The headers, cookies included, may have " + MAX_HEADER_BYTES + " bytes at most");
+        } else if (flaw instanceof TooLongHttpLineException) {
+            answer(
+                    context,
+                    HttpResponseStatus.REQUEST_URI_TOO_LONG,
+                    "The address may have " + MAX_ADDRESS_BYTES + " bytes at most");
+        } else if (flaw != null) {
+            answer(context, HttpResponseStatus.BAD_REQUEST, "This is not a well-formed HTTP request");
+        } else if (!new QueryStringDecoder(request.uri()).rawPath().equals(PATH)
                 || handshaker == null
                 || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
             answer(context, HttpResponseStatus.NOT_FOUND, "This is a Hawser server. Its WebSocket is at " + PATH);

@@ -2,11 +2,14 @@ package dev.hawser.server.host.security;
 
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.StartupException;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SniHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.Mapping;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -18,19 +21,31 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Both ends of a server's TLS.
  *
- * <p>Clients and servers share a port, so a certificate is optional in the handshake and demanded of whoever then claims
- * to be a server. An authority may sign other things too, so a server's certificate must also name {@link #SERVER_URI}.
+ * <p>Clients and servers share a port, and Chromium cancels a WebSocket whose server asks for a certificate, even an
+ * optional one. So only a caller that names {@link #PEER_NAME} in its first message is asked, and a certificate is
+ * demanded of whoever then claims to be a server. An authority may sign other things too, so a server's certificate must also name {@link #SERVER_URI}.
  */
 public final class ServerTls implements AutoCloseable {
     /** The subject alternative name that makes a certificate a server's. */
     public static final String SERVER_URI = "urn:hawser:server";
 
+    /** The server name (SNI) by which servers call each other. No host can have it. */
+    public static final String PEER_NAME = "peer.hawser.invalid";
+
     private static final int URI_NAME_TYPE = 6;
+
+    /** Chromium's first message, with its post-quantum key, takes 2 KB. */
+    private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
+
+    /** The port's watchdog limits the time of a handshake. */
+    private static final long NO_TIMEOUT = 0;
 
     private static final int HANDSHAKE_THREADS = 2;
 
@@ -39,7 +54,8 @@ public final class ServerTls implements AutoCloseable {
             Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
     private final Instant expiry;
-    private final SslContext accepting;
+    private final SslContext acceptingClients;
+    private final SslContext acceptingPeers;
     private final SslContext connecting;
 
     public ServerTls(SecurityConfig config) {
@@ -48,10 +64,14 @@ public final class ServerTls implements AutoCloseable {
         var authority = config.authority().toFile();
         try {
             expiry = CertificateCheck.verify(config);
-            accepting = SslContextBuilder.forServer(certificate, key)
+            acceptingClients = SslContextBuilder.forServer(certificate, key)
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+            // A caller without a certificate completes the handshake, so that it can be told what it lacks.
+            acceptingPeers = SslContextBuilder.forServer(certificate, key)
                     .trustManager(authority)
                     .clientAuth(ClientAuth.OPTIONAL)
-                    .protocols("TLSv1.3", "TLSv1.2")
+                    .protocols("TLSv1.3")
                     .build();
             // Servers are told apart by id in their own handshake, so that a route may lead through any address.
             connecting = SslContextBuilder.forClient()
@@ -73,12 +93,22 @@ public final class ServerTls implements AutoCloseable {
         return expiry;
     }
 
-    public SslHandler newAcceptingHandler(Channel channel) {
-        return accepting.newHandler(channel.alloc(), handshakesOf(channel));
+    public SniHandler newAcceptingHandler(Channel channel) {
+        Mapping<String, SslContext> byName = name -> PEER_NAME.equals(name) ? acceptingPeers : acceptingClients;
+        return new SniHandler(byName, MAX_CLIENT_HELLO_BYTES, NO_TIMEOUT) {
+            @Override
+            protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
+                return context.newHandler(allocator, handshakesOf(channel));
+            }
+        };
     }
 
     public SslHandler newConnectingHandler(Channel channel) {
-        return connecting.newHandler(channel.alloc(), handshakesOf(channel));
+        SslHandler handler = connecting.newHandler(channel.alloc(), handshakesOf(channel));
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        parameters.setServerNames(List.of(new SNIHostName(PEER_NAME)));
+        handler.engine().setSSLParameters(parameters);
+        return handler;
     }
 
     /** Skips the work of a closed channel, or connecting and leaving at once would fill the queue for free. */

@@ -64,6 +64,15 @@ class ServerConfigTest {
     }
 
     @Test
+    void keysFromAnIdentityProviderNeedAnAudience() {
+        String provider = MINIMAL + "security.jwks-url = 'https://login.example/keys'\n";
+
+        assertThatThrownBy(() -> load(provider, Map.of())).hasMessageContaining("'security.token-audience' is missing");
+        assertThatThrownBy(() -> load(provider + "security.token-audience = 'port'", Map.of()))
+                .hasMessageNotContaining("audience");
+    }
+
+    @Test
     void memoryIsASizeThatTheMachineHas() throws IOException {
         assertThat(load(MINIMAL + "memory = '1g'", Map.of()).memory()).isEqualTo(new Memory(1024, true));
         assertThat(Memory.from(new Settings(null, Map.of()), 16_384)).isEqualTo(new Memory(4096, false));

@@ -152,9 +152,37 @@ class PortTest {
                 .hasStackTraceContaining("404");
     }
 
+    @Test
+    void largeCookiesAndAQueryKeepNoBrowserOut() throws Exception {
+        var sizes = new LinkedBlockingQueue<Integer>();
+        WebSocket socket = webSocket("/hawser?site=" + "n".repeat(15_000), "http://localhost", 63_000, sizes)
+                .join();
+
+        socket.sendBinary(ByteBuffer.allocate(Watchdog.MAX_FIRST_MESSAGE_BYTES), true)
+                .join();
+
+        assertThat(sizes.take()).isEqualTo(Watchdog.MAX_FIRST_MESSAGE_BYTES);
+        socket.abort();
+    }
+
+    @Test
+    void aRequestBeyondTheLimitsIsToldWhichItBreaks() {
+        var unused = new LinkedBlockingQueue<Integer>();
+        assertThatThrownBy(webSocket("/hawser", "http://localhost", 66_000, unused)::join)
+                .hasStackTraceContaining("431");
+        assertThatThrownBy(webSocket("/hawser?" + "n".repeat(17_000), "http://localhost", unused)::join)
+                .hasStackTraceContaining("414");
+    }
+
     private CompletableFuture<WebSocket> webSocket(String path, String origin, BlockingQueue<Integer> sizes) {
+        return webSocket(path, origin, 0, sizes);
+    }
+
+    private CompletableFuture<WebSocket> webSocket(
+            String path, String origin, int cookieBytes, BlockingQueue<Integer> sizes) {
         return HttpClient.newHttpClient()
                 .newWebSocketBuilder()
+                .header("Cookie", "session=" + "x".repeat(cookieBytes))
                 .header("Origin", origin)
                 .buildAsync(URI.create("ws://" + server.address() + path), new WebSocket.Listener() {
                     private int size;
