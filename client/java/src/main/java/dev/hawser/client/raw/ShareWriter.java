@@ -119,7 +119,7 @@ public final class ShareWriter implements ShareReader {
         }
         writes.add(write);
         writesByKey.computeIfAbsent(write.key(), key -> new ArrayList<>(1)).add(write);
-        writesUnnamedKeys |= !(write instanceof Change || write instanceof Write.PatchIfPresent);
+        writesUnnamedKeys |= write.changesAnOrder();
     }
 
     @Override

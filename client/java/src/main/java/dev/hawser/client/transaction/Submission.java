@@ -10,7 +10,6 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
@@ -136,7 +135,7 @@ final class Submission {
 
     private void noteKeys(Draft.Touch touch, Part part) {
         for (Write write : part.writes()) {
-            if (write instanceof Change || write instanceof Write.PatchIfPresent) {
+            if (!write.changesAnOrder()) {
                 (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten)
                         .add(new ShareKey(touch.share, write.key()));
             }

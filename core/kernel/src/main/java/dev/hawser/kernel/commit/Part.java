@@ -79,6 +79,8 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
             Fields.check(patch.fields(), true);
         } else if (write instanceof Write.PatchIfPresent patch) {
             Fields.check(patch.fields(), true);
+        } else if (write instanceof Write.Replace replace) {
+            Fields.check(replace.fields(), true);
         } else if (write instanceof Write.Place place) {
             keyBytes += Math.max(place.element().length(), place.anchor().length());
         } else if (write instanceof Write.Unplace unplace) {

@@ -28,6 +28,8 @@ public final class Effects {
             if (workspace.get(patch.key()) != null) {
                 workspace.apply(new Change.Patch(patch.key(), patch.fields()));
             }
+        } else if (write instanceof Write.Replace replace) {
+            workspace.apply(new Change.Patch(replace.key(), replace.fields()));
         } else if (write instanceof Write.Append append) {
             workspace.apply(new Change.Put(nextAppendKey(append.key()), append.object()));
         } else if (write instanceof Write.Place place) {

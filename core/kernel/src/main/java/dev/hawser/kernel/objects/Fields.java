@@ -114,6 +114,17 @@ public final class Fields {
         return true;
     }
 
+    /** Tells whether the patch sets or removes every field of the object. */
+    static boolean namesAll(byte[] patch, byte[] object) {
+        var named = FieldWalk.over(patch);
+        for (var field = FieldWalk.over(object); field.present; field.advance()) {
+            if (!named.skipTo(field)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Rejects anything but a well-formed object or, if empty values are allowed, patch. */
     public static void check(byte[] fields, boolean emptyValuesAllowed) {
         ByteReader.require(fields.length <= MAX_OBJECT_BYTES, "an object is too large");

@@ -4,12 +4,14 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.Key;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that a transaction does to a share. A {@link Change} says outright what happens to a key. The others depend
  * on the state that they meet at commit, where {@link Effects} turns them into changes, so they need no read.
  */
-public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append, Write.Place, Write.Unplace {
+public sealed interface Write
+        permits Change, Write.PatchIfPresent, Write.Replace, Write.Append, Write.Place, Write.Unplace {
     /** Returns the key written, or the prefix of the queue or list. */
     Key key();
 
@@ -21,7 +23,7 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
     }
 
     default boolean isPatch() {
-        return this instanceof Change.Patch || this instanceof PatchIfPresent;
+        return this instanceof Change.Patch || this instanceof PatchIfPresent || this instanceof Replace;
     }
 
     /** Returns the size of the object or patch that it carries, or 0. */
@@ -32,6 +34,8 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
             return patch.fields().length;
         } else if (this instanceof PatchIfPresent patch) {
             return patch.fields().length;
+        } else if (this instanceof Replace replace) {
+            return replace.fields().length;
         }
         return this instanceof Append append ? append.object().length : 0;
     }
@@ -41,6 +45,23 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
         @Override
         public void write(ByteWriter out) {
             key.write(out.writeByte(5));
+            out.writeBytes(fields);
+        }
+    }
+
+    /**
+     * A patch that names every field which its writer knows. The leader denies it as a conflict if the object has any other, so a
+     * blind writer neither destroys nor adopts a field that it has not seen.
+     */
+    record Replace(Key key, byte[] fields) implements Write {
+        /** Tells whether the object is absent, or has only fields that the patch names. */
+        public boolean covers(byte @Nullable [] object) {
+            return object == null || Fields.namesAll(fields, object);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(9));
             out.writeBytes(fields);
         }
     }
@@ -100,6 +121,7 @@ public sealed interface Write permits Change, Write.PatchIfPresent, Write.Append
             case 6 -> new Append(key, in.readBytes());
             case 7 -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());
             case 8 -> new Unplace(key, Key.read(in));
+            case 9 -> new Replace(key, in.readBytes());
             default -> throw new MalformedException("unknown kind of write " + kind);
         };
     }

@@ -166,6 +166,10 @@ public final class Validator {
         }
         Set<Key> addedTo = new TreeSet<>();
         for (Write write : part.writes()) {
+            if (write instanceof Write.Replace replace && !replace.covers(share.objectAt(write.key()))) {
+                // The body runs again, and then finds the fields that it does not know.
+                return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), write.key());
+            }
             if (write instanceof Change.Add
                     && addedTo.add(write.key())
                     && !escrows.computeIfAbsent(write.key(), newEscrow).admits(stakes)) {
