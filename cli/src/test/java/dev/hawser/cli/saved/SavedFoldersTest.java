@@ -1,0 +1,167 @@
+package dev.hawser.cli.saved;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.AccessDeniedException;
+import dev.hawser.Hawser;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.Share;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.cli.saved.Expected.Call;
+import dev.hawser.cli.saved.Expected.Told;
+import dev.hawser.launch.ServerProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Starts today's servers on the data folders of earlier builds, each on its own, after all of those were killed under load. */
+@Timeout(240)
+class SavedFoldersTest {
+    private static final int FIRST_NEW_TRANSFER = 1_000_000;
+
+    /** All that must be in the yards, by number. */
+    private final Map<Integer, Call> transfers = new TreeMap<>();
+
+    private final Map<String, Resolution> answered = new HashMap<>();
+    private int nextTransfer = FIRST_NEW_TRANSFER;
+
+    static List<Path> sets() throws IOException {
+        return SavedCluster.files(Expected.ARCHIVE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("sets")
+    void everythingIsFoundAndTheClusterGoesOn(Path set, @TempDir Path folder) throws Exception {
+        try (var saved = SavedCluster.unpack(set, folder)) {
+            Expected expected = saved.expected();
+            var clients = new Clients(saved.cluster());
+            transfers.putAll(expected.transfers());
+
+            saved.cluster().startAll();
+            findEverything(clients, expected);
+            commitMore(clients, expected);
+
+            saved.cluster().servers().forEach(ServerProcess::kill);
+            saved.cluster().startAll();
+            findEverything(clients, expected);
+        }
+    }
+
+    private void findEverything(Clients clients, Expected expected) throws InterruptedException {
+        clients.awaitAllWell();
+        try (Hawser planner = clients.planner()) {
+            Map<String, Integer> shareIds = new TreeMap<>();
+            planner.list("")
+                    .forEach(name -> shareIds.put(name, planner.locate(name).id()));
+            assertThat(shareIds).isEqualTo(expected.shareIds());
+            expected.groups()
+                    .forEach((name, group) ->
+                            assertThat(planner.locate(name).group()).as(name).isEqualTo(group));
+            expected.deleted()
+                    .forEach(name ->
+                            assertThatThrownBy(() -> planner.open(name)).isInstanceOf(NoSuchShareException.class));
+            assertThat(Sample.contents(planner, expected.contents().keySet())).isEqualTo(expected.contents());
+            assertThat(new Sample(planner, "early").boxInTheSlot(planner.snapshot()))
+                    .isEqualTo(Sample.box("a"));
+
+            // The yards are read first, so the answers must agree with what a client may have seen already.
+            List<Transfer.Yard> yards = Transfer.found(planner);
+            resolve(planner, expected.calls());
+            resolve(
+                    planner,
+                    expected.fenced().stream()
+                            .map(id -> new Call(id, Told.NOTHING_WRITTEN, 0))
+                            .toList());
+            resolve(planner, List.copyOf(transfers.values()));
+            assertThat(yards)
+                    .isEqualTo(Transfer.expectedAfter(transfers.entrySet().stream()
+                            .filter(each -> answered.get(each.getValue().id()) instanceof Resolution.Committed)
+                            .map(each -> Transfer.numbered(each.getKey()))
+                            .toList()));
+        }
+        if (expected.secured()) {
+            try (Hawser stranger = clients.as("stranger", "write:*").connect()) {
+                assertThatThrownBy(() -> stranger.resolve(
+                                TransactionId.parse(expected.unused().get(0))))
+                        .isInstanceOf(AccessDeniedException.class);
+            }
+        }
+    }
+
+    private void resolve(Hawser planner, List<Call> calls) {
+        List<CompletableFuture<Resolution>> answers = calls.stream()
+                .map(call -> planner.resolveAsync(TransactionId.parse(call.id())))
+                .toList();
+        for (int i = 0; i < calls.size(); i++) {
+            Call call = calls.get(i);
+            Resolution answer = answers.get(i).join();
+            var found = assertThat(answer).as(call.toString());
+            switch (call.told()) {
+                case COMMITTED -> found.isEqualTo(new Resolution.Committed(call.time()));
+                case NOTHING_WRITTEN -> found.isInstanceOf(Resolution.NothingWritten.class);
+                case UNKNOWN -> found.isInstanceOfAny(Resolution.Committed.class, Resolution.NothingWritten.class);
+            }
+            found.isEqualTo(answered.computeIfAbsent(call.id(), id -> answer));
+        }
+    }
+
+    private void commitMore(Clients clients, Expected expected) {
+        try (Hawser planner = clients.planner()) {
+            List<Share> yards = planner.open(Transfer.YARDS);
+            long lastTime = expected.transfers().values().stream()
+                    .mapToLong(Call::time)
+                    .max()
+                    .orElseThrow();
+            List<TransactionOptions> usable = new ArrayList<>();
+            expected.unused().forEach(id -> usable.add(withId(id)));
+            while (usable.size() < 60) {
+                usable.add(TransactionOptions.DEFAULT);
+            }
+            for (TransactionOptions options : usable) {
+                Transfer transfer = Transfer.numbered(nextTransfer++);
+                assertThat(planner.runAsync(options, tx -> transfer.run(tx, yards))
+                                .join())
+                        .isInstanceOfSatisfying(Outcome.Committed.class, committed -> {
+                            assertThat(committed.time()).isGreaterThan(lastTime);
+                            transfers.put(
+                                    transfer.number(),
+                                    new Call(committed.id().toString(), Told.COMMITTED, committed.time()));
+                        });
+            }
+            // These ids are spent, so the yards must show nothing of what is sent under them.
+            List<String> spent = new ArrayList<>(expected.fenced());
+            expected.calls().forEach(call -> spent.add(call.id()));
+            for (String id : spent) {
+                Transfer transfer = Transfer.numbered(nextTransfer++);
+                assertThat(planner.runAsync(withId(id), tx -> transfer.run(tx, yards))
+                                .join())
+                        .isNotInstanceOf(Outcome.Unknown.class);
+            }
+            int lastShare =
+                    expected.shareIds().values().stream().max(Integer::compare).orElseThrow();
+            planner.create("new");
+            int id = planner.locate("new").id();
+            assertThat(id).isGreaterThan(lastShare);
+            try (Hawser operator = clients.operator()) {
+                assertThat(operator.delete("new", id)).isTrue();
+            }
+        }
+    }
+
+    private static TransactionOptions withId(String id) {
+        return TransactionOptions.DEFAULT.withId(TransactionId.parse(id));
+    }
+}
