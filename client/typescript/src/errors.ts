@@ -35,10 +35,14 @@ export class RefusedError extends HawserError {
 }
 
 /** The transaction may have been applied. Resolve its id before running it again. */
-export class OutcomeUnknownError extends HawserError {
+export class OutcomeUnknownError<T = unknown> extends HawserError {
   override name = 'OutcomeUnknownError';
 
-  constructor(readonly id: TransactionId) {
+  constructor(
+    readonly id: TransactionId,
+    /** What the last run of the body returned. It counts only if the id resolves as committed. */
+    readonly value?: T,
+  ) {
     super(`The outcome of transaction ${id} is unknown. Resolve its id.`);
   }
 }
@@ -56,6 +60,18 @@ export class CommittedNotInViewError<T = unknown> extends HawserError {
     this.id = id;
     this.time = time;
     this.value = value;
+  }
+}
+
+/** A move or an insert would have destroyed the entry under its key. It has written nothing. */
+export class KeyOccupiedError extends HawserError {
+  override name = 'KeyOccupiedError';
+
+  constructor(
+    readonly share: string,
+    readonly key: string,
+  ) {
+    super(`${share}:${key} is occupied. To replace that entry, remove it first in the same transaction.`);
   }
 }
 

@@ -11,6 +11,7 @@ import {
   OutcomeUnknownError,
   RefusedError,
 } from './errors.js';
+import { Handle } from './handle.js';
 import { requireWellFormed } from './kernel/keys.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
 import { Share } from './share.js';
@@ -48,13 +49,14 @@ export interface ShareLocation {
 }
 
 /** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
-export class Hawser {
+export class Hawser extends Handle {
   readonly #engine: Engine;
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
   readonly #unfinishedDeletions = new Map<string, number>();
 
   private constructor(engine: Engine, deadlineMs: number) {
+    super();
     this.#engine = engine;
     this.#deadlineMs = deadlineMs;
   }
@@ -169,8 +171,11 @@ export class Hawser {
     return { id: share, group, leader };
   }
 
-  /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. */
+  /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. Inside a body it throws. */
   snapshot(): Snapshot {
+    requireOutsideBody(
+      'A body cannot take a snapshot, as its commit would not be checked against that. Read from the transaction instead.',
+    );
     return this.#engine.views.latest;
   }
 
@@ -209,11 +214,11 @@ export class Hawser {
       case 'refused':
         throw new RefusedError(outcome);
       case 'unknown':
-        throw new OutcomeUnknownError(outcome.id);
+        throw new OutcomeUnknownError(outcome.id, outcome.value);
     }
   }
 
-  /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws, or a `ShareDeletedError`. */
+  /** Is like `transact`, but resolves to any of the four outcomes. It rejects only with what the body throws, a `ShareDeletedError`, or its signal's reason. */
   tryTransact<T>(body: (tx: Transaction) => T, options: TransactionOptions = {}): Promise<Outcome<T>> {
     requireOutsideBody();
     const { label = '', longRunning } = options;

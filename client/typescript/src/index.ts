@@ -14,6 +14,7 @@ export {
   CommittedNotInViewError,
   HawserError,
   InDoubtError,
+  KeyOccupiedError,
   MappingError,
   NoSuchShareError,
   OutcomeUnknownError,

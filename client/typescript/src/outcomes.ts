@@ -61,12 +61,14 @@ export interface Refused {
 }
 
 /** It may have been applied. `Hawser.resolve` tells. */
-export interface Unknown {
+export interface Unknown<T = unknown> {
   readonly status: 'unknown';
   readonly id: TransactionId;
+  /** What the last run of the body returned, such as the job that it took. It counts only if the id resolves as committed. */
+  readonly value: T;
 }
 
-export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown;
+export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown<T>;
 
 /**
  * - `committed`: it committed its writes. This is final.

@@ -3,17 +3,19 @@ import { SharedList } from './collections/list.js';
 import { SharedMap } from './collections/map.js';
 import { SharedQueue } from './collections/queue.js';
 import { SharedSet } from './collections/set.js';
+import { Handle } from './handle.js';
 import { KEY_CODECS, type KeyCodec, type KeyTypes, type Tuple } from './values/collection-keys.js';
 import type { ShareIdentity } from './view/share-identity.js';
 
 /** A named group of collections, of which this process has a live copy. A collection exists once it is used. */
-export class Share {
+export class Share extends Handle {
   readonly name: string;
   readonly #identity: ShareIdentity;
   #release: (() => void) | undefined;
 
   /** @internal */
   constructor(identity: ShareIdentity, release?: () => void) {
+    super();
     this.name = identity.name;
     this.#identity = identity;
     this.#release = release;

@@ -285,10 +285,11 @@ test('a transaction foresees the order that the leader gives a list', async () =
   let seed = 1;
   const random = (bound: number) => (seed = (seed * 48271) % 0x7fffffff) % bound;
   const anyId = () => ['', 'a', 'b', 'c', 'Å', 'e'][random(6)]!;
+  const freeId = (tx: Transaction, id = anyId()) => (list.remove(tx, id), id);
   const edits: ((tx: Transaction) => unknown)[] = [
-    (tx) => list.append(tx, anyId(), seed),
-    (tx) => list.insertBefore(tx, anyId(), anyId(), seed),
-    (tx) => list.insertAfter(tx, anyId(), anyId(), seed),
+    (tx) => list.append(tx, freeId(tx), seed),
+    (tx) => list.insertBefore(tx, anyId(), freeId(tx), seed),
+    (tx) => list.insertAfter(tx, anyId(), freeId(tx), seed),
     (tx) => list.moveBefore(tx, anyId(), anyId()),
     (tx) => list.moveAfter(tx, anyId(), anyId()),
     (tx) => list.replace(tx, anyId(), seed),

@@ -92,7 +92,7 @@ const withoutNulls = (box: Box): Box => JSON.parse(JSON.stringify(box, (_, value
 function play(hawser: Hawser, share: Share, { steps }: Script): Promise<void> {
   const [slots, queue, list] = [share.map<Value>('slots'), share.queue<Box>('queue'), share.list<Box>('list')];
   const boxAt = (context: ReadContext, key: string) => [slots.get(context, key)].find(isBox);
-  const earlier = hawser.snapshot();
+  const earlier = hawser.snapshot().unchecked();
 
   function step(tx: Transaction, { action, key, other, box }: Step): unknown {
     const put = (at: string, value: Box | undefined) => value && slots.put(tx, at, value);
@@ -111,6 +111,7 @@ function play(hawser: Hawser, share: Share, { steps }: Script): Promise<void> {
       case 'update':
         return withBox(key, () => slots.update(tx, key, { set: { weight: box.weight } }));
       case 'moveTo':
+        if (key !== other && slots.has(tx, key)) slots.delete(tx, other);
         return slots.moveTo(tx, key, slots, other);
       case 'copy':
         return put(other, boxAt(tx, key));
@@ -125,7 +126,7 @@ function play(hawser: Hawser, share: Share, { steps }: Script): Promise<void> {
       case 'dequeue':
         return put(key, queue.poll(tx));
       case 'toList':
-        return withBox(key, (found) => list.append(tx, other, found));
+        return withBox(key, (found) => (list.remove(tx, other), list.append(tx, other, found)));
       case 'fromList':
         return put(key, list.get(tx, other));
     }

@@ -1,4 +1,5 @@
 import { MappingError } from '../errors.js';
+import { Handle } from '../handle.js';
 import { matches, patched } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
 import { type Entry, scan } from '../kernel/tree.js';
@@ -34,7 +35,7 @@ export interface Update<V> {
 }
 
 /** What all collections have in common: a share, and a prefix in it. A collection holds no data, and is cheap to make. */
-export abstract class SharedCollection {
+export abstract class SharedCollection extends Handle {
   readonly share: string;
   /** @internal */
   protected readonly identity: ShareIdentity;
@@ -48,6 +49,7 @@ export abstract class SharedCollection {
     readonly name: string,
     kind: number,
   ) {
+    super();
     this.share = identity.name;
     this.identity = identity;
     this.#kind = kind;

@@ -1,13 +1,17 @@
+import { KeyOccupiedError } from '../errors.js';
 import { NO_BYTES, readFields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, textOfKey, withPrefix } from '../kernel/keys.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
+import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 
-/** A list whose elements have ids. Inserts, moves and removals name their neighbours, and read nothing. */
+/**
+ * A list whose elements have ids. Inserts, moves and removals name their neighbours, and do not read the order. An insert reads its own
+ * id, and throws a `KeyOccupiedError` if the list has that.
+ */
 export class SharedList<V> extends SharedCollection {
   /** @internal */
   constructor(share: ShareIdentity, name: string) {
@@ -90,7 +94,9 @@ export class SharedList<V> extends SharedCollection {
 
   #insert(tx: Transaction, id: string, value: V, where: Where, anchor: string): void {
     const place = this.#placing(id, where, anchor, false);
-    this.putObject(tx, this.#valueKey(id), value);
+    const key = this.#valueKey(id);
+    if (this.reader(tx).get(key)) throw new KeyOccupiedError(this.share, describeKey(key));
+    this.putObject(tx, key, value);
     this.writer(tx).write(place);
   }
 

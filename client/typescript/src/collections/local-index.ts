@@ -1,4 +1,5 @@
 import { MappingError } from '../errors.js';
+import { Handle } from '../handle.js';
 import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
 import { diff, get, type Tree } from '../kernel/tree.js';
 import { describeKey } from '../values/collection-keys.js';
@@ -22,7 +23,7 @@ interface Source<K> {
  * It describes one version of its share at a time, and moves to the one that it is asked about by the difference between
  * the two. So it costs nothing while unused, and agrees with any snapshot and with a transaction's own writes.
  */
-export class Index<A, K, V> {
+export class Index<A, K, V> extends Handle {
   readonly #source: Source<K>;
   readonly #attributeOf: (value: V) => A | null | undefined;
   readonly #keysByAttribute = new Map<string, Set<Key>>();
@@ -32,6 +33,7 @@ export class Index<A, K, V> {
 
   /** @internal */
   constructor(source: Source<K>, attributeOf: (value: V) => A | null | undefined) {
+    super();
     this.#source = source;
     this.#attributeOf = attributeOf;
   }

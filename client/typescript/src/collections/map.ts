@@ -1,8 +1,8 @@
-import { HawserError } from '../errors.js';
+import { HawserError, KeyOccupiedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { get } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
+import { checkedKey, describeKey, type KeyCodec } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
 import { Ref } from '../values/types.js';
 import type { ShareCopy } from '../view/share-copy.js';
@@ -75,14 +75,20 @@ export class SharedMap<K, V> extends SharedCollection {
     this.updateObject(tx, this.#encode(key), update);
   }
 
-  /** Moves an entry byte for byte, replacing any that is in its way. Returns false if it is absent. */
+  /**
+   * Moves an entry byte for byte, and returns false if it is absent. It reads both keys, and throws a `KeyOccupiedError` if the target
+   * has an entry. To replace that, delete it first.
+   */
   moveTo(tx: Transaction, key: K, target: SharedMap<K, V>): boolean;
   moveTo<T>(tx: Transaction, key: K, target: SharedMap<T, V>, targetKey: T): boolean;
   moveTo(tx: Transaction, key: K, target: SharedMap<unknown, V>, targetKey: unknown = key): boolean {
-    const object = this.reader(tx).get(this.#encode(key));
+    const [source, departure] = [this.writer(tx), this.#encode(key)];
+    const object = source.get(departure);
     if (!object) return false;
     const [destination, arrival] = [target.writer(tx), target.#encode(targetKey)];
-    this.delete(tx, key);
+    if (destination === source && arrival === departure) return true;
+    if (destination.get(arrival)) throw new KeyOccupiedError(target.share, describeKey(arrival));
+    source.write({ kind: 'delete', key: departure });
     destination.write({ kind: 'put', key: arrival, object });
     return true;
   }

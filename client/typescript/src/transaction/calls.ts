@@ -34,6 +34,11 @@ export interface TransactionOptions {
   readonly id?: TransactionId;
   /** The time of a commit of any process, or of a snapshot. The body waits until the view has reached it, and so is ordered after it in every view. */
   readonly after?: number;
+  /**
+   * Stops the call, which then rejects with the signal's reason and has written nothing. If its commit is on its way already, that cannot
+   * be called back, and the call ends with its outcome as usual. So keep awaiting the call after an abort.
+   */
+  readonly signal?: AbortSignal;
   // Off by default, as it needs an outline and keeps other writers waiting. It lets a slow body commit among quick
   // rivals; that gain was not measured as a rate (journal/slow-holders.md). Turn it on for a body that may take over a
   // second on objects that others write.
@@ -88,6 +93,7 @@ export class Calls {
     body: (tx: Transaction) => T,
     options: TransactionOptions & { deadlineMs: number },
   ): Promise<Outcome<T>> {
+    options.signal?.throwIfAborted();
     const refusal = this.#refusalAtOnce(options.deadlineMs, options.id);
     if (refusal) {
       await this.#breather.afterUnsentCall();
@@ -101,6 +107,7 @@ export class Calls {
       options.deadlineMs,
       options.onDurable,
       options.longRunning,
+      options.signal,
     );
     this.#byId.set(call.id, call);
     try {

@@ -37,7 +37,7 @@ export class TrackedReads implements ReadContext {
     if (this.snapshot.unavailableShares.includes(share)) this.unavailable.add(share);
     else if (!this.snapshot.copies.has(share)) this.#notOpen.add(share);
     let writer = this.writers.get(share);
-    if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.reader(share))));
+    if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.copyOf(share))));
     return writer;
   }
 
@@ -48,7 +48,7 @@ export class TrackedReads implements ReadContext {
   moveTo(later: Snapshot): boolean {
     if (later.copies !== this.snapshot.copies) {
       if (this.#isOutdatedBy(later)) return false;
-      for (const [share, writer] of this.writers) writer.moveTo(later.reader(share));
+      for (const [share, writer] of this.writers) writer.moveTo(later.copyOf(share));
     }
     this.snapshot = later;
     return true;

@@ -203,7 +203,7 @@ export class Openings {
     if (opening.names.every((name) => this.views.latest.copies.has(name))) {
       if (opening.perhapsStale.size > 0 && !this.views.latest.freshAt.isAfter(opening.began)) return;
       for (const name of opening.asked) this.#users.set(name, (this.#users.get(name) ?? 0) + 1);
-      return opening.end(opening.asked.map((name) => this.views.latest.reader(name).identity));
+      return opening.end(opening.asked.map((name) => this.views.latest.copyOf(name).identity));
     }
     const inSession = this.views.sessionShares();
     const lacking = opening.names.filter((name) => !inSession.has(name) && !this.#askedFor.has(name));

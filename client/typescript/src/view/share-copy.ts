@@ -1,4 +1,5 @@
 import { InDoubtError } from '../errors.js';
+import { Handle } from '../handle.js';
 import { readFields } from '../kernel/fields.js';
 import { contains, firstInBoth, type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
@@ -22,7 +23,7 @@ interface Doubt {
 }
 
 /** One share, as a snapshot or a transaction sees it. */
-export abstract class ShareReader {
+export abstract class ShareReader extends Handle {
   /** The copy that is read, without any writes of a transaction. */
   abstract readonly base: ShareCopy;
   /** All objects. Whoever learns something from them must say so to `dependOn`. */

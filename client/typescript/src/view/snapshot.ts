@@ -1,6 +1,8 @@
 import type { Moment } from '../connection/moment.js';
 import { ShareNotOpenError, ShareUnavailableError } from '../errors.js';
+import { Handle } from '../handle.js';
 import { Share } from '../share.js';
+import { requireOutsideBody } from '../transaction/draft.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ShareCopy, ShareReader } from './share-copy.js';
 import type { ShareIdentity } from './share-identity.js';
@@ -14,7 +16,7 @@ export interface ReadContext {
 }
 
 /** All open shares at one moment. It never changes, and reading it needs no server. */
-export class Snapshot implements ReadContext {
+export class Snapshot extends Handle implements ReadContext {
   /** @internal */
   readonly copies: ReadonlyMap<string, ShareCopy>;
   /** @internal */
@@ -31,6 +33,7 @@ export class Snapshot implements ReadContext {
     freshAt: Moment,
     unavailable: readonly ShareIdentity[] = [],
   ) {
+    super();
     this.#unavailable = unavailable;
     this.unavailableShares = unavailable.map(({ name }) => name);
     this.time = time;
@@ -50,11 +53,27 @@ export class Snapshot implements ReadContext {
 
   /** Returns one of its shares, from which to get collections. This is no handle, and does not keep the share open. */
   share(name: string): Share {
-    return new Share(this.reader(name).identity);
+    return new Share(this.copyOf(name).identity);
+  }
+
+  /**
+   * Lets a transaction's body read this snapshot, which otherwise throws. The commit is not checked against such reads, so a write that
+   * rests on them can undo another's. Use it for what never changes, or to compare with what a user has seen.
+   */
+  unchecked(): ReadContext {
+    return { time: this.time, reader: (share) => this.copyOf(share) };
   }
 
   /** @internal */
   reader(share: string): ShareCopy {
+    requireOutsideBody(
+      'A body cannot read a snapshot, as its commit would not be checked against that. Read from the transaction, or from snapshot.unchecked() if you mean it.',
+    );
+    return this.copyOf(share);
+  }
+
+  /** @internal */
+  copyOf(share: string): ShareCopy {
     const copy = this.copies.get(share);
     if (copy) return copy;
     throw this.unavailableShares.includes(share) ? new ShareUnavailableError(share) : new ShareNotOpenError(share);

@@ -37,7 +37,7 @@ test('the first program moves a container, and a component shows it', async () =
   expect(renderToStaticMarkup(<Slots hawser={hawser} slots={slots} />)).toBe('<p>bay-3</p>');
 });
 
-test('the lift reads nothing, and its guard lets it happen once', async () => {
+test("the lift's guard lets it happen once", async () => {
   const hawser = await connect();
   const share = await hawser.create('crane');
   const yard = share.map<Container>('slots');
@@ -54,7 +54,9 @@ test('the lift reads nothing, and its guard lets it happen once', async () => {
     log.append(tx, 'MSKU1 lifted');
   };
 
-  expect([await applied(hawser, lift), await applied(hawser, lift)]).toEqual([true, false]);
+  expect(await applied(hawser, lift)).toBe(true);
+  await hawser.transact((tx) => schedule.remove(tx, 'job-8'));
+  expect(await applied(hawser, lift)).toBe(false);
   expect(log.values(hawser.snapshot())).toEqual(['MSKU1 lifted']);
 
   const byNumber = yard.index((container) => container.number);

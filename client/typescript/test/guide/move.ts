@@ -13,7 +13,7 @@ export async function loadShip(addresses: string): Promise<boolean> {
   hawser.watch((snapshot) => console.log(`yard [${yard.keys(snapshot)}], ship [${ship.keys(snapshot)}]`));
 
   await hawser.transact((tx) => yard.put(tx, 'A-12', { number: 'MSKU1', status: 'IN_YARD', weightKg: 21_000 }));
-  const moved = await hawser.transact((tx) => !ship.has(tx, 'bay-3') && yard.moveTo(tx, 'A-12', ship, 'bay-3'));
+  const moved = await hawser.transact((tx) => yard.moveTo(tx, 'A-12', ship, 'bay-3'));
 
   hawser.close();
   return moved;

@@ -59,7 +59,7 @@ async function takeNumbers(loop) {
     const holder = `${name}/${loop}/${call}`;
     let number;
     const outcome = await hawser.tryTransact((tx) => {
-      check(hawser.snapshot());
+      queueMicrotask(() => check(hawser.snapshot()));
       number = numbers.require(tx, 'next').next;
       numbers.put(tx, 'next', { next: number + 1 });
       holders.put(tx, number, holder);

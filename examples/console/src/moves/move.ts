@@ -24,10 +24,9 @@ export const isUnderWay = ({ status, isAheadOfView }: Progress) => status === 'p
 export async function move({ hawser, planner }: Port, order: Order, report: (progress: Progress) => void) {
   report({ status: 'pending', detail: 'Waiting for the cluster' });
   const startMs = performance.now();
-  // An unknown outcome carries no value, so the last run's is kept here.
-  let obstacle: string | undefined;
-  const outcome = await hawser.tryTransact((tx) => (obstacle = tryMove(tx, order, planner)), { label: 'planner' });
+  const outcome = await hawser.tryTransact((tx) => tryMove(tx, order, planner), { label: 'planner' });
   const committed = async (time: number, detail: string) => {
+    const obstacle = 'value' in outcome && outcome.value;
     if (obstacle) return report({ status: 'rolledBack', detail: obstacle });
     const isAheadOfView = () => hawser.snapshot().time < time;
     if (isAheadOfView()) report({ status: 'confirmed', detail: 'Durable. This page is behind', isAheadOfView: true });

@@ -169,9 +169,9 @@ const JOBS = {
   REPLAN(calls, [block], dice) {
     const [id, anchor] = dice.shuffled(['j0', 'j1', 'j2', 'j3', 'j4', 'j5']);
     const verb = ['REMOVE', 'MOVE_AFTER', 'INSERT_BEFORE'][dice.below(3)];
-    if (verb === 'REMOVE') block.plan.remove(calls.context, id);
-    else if (verb === 'MOVE_AFTER') block.plan.moveAfter(calls.context, id, anchor);
-    else block.plan.insertBefore(calls.context, anchor, id, calls.stamp);
+    if (verb === 'MOVE_AFTER') block.plan.moveAfter(calls.context, id, anchor);
+    else block.plan.remove(calls.context, id);
+    if (verb === 'INSERT_BEFORE') block.plan.insertBefore(calls.context, anchor, id, calls.stamp);
     calls.note(verb, block, id, anchor);
   },
   REVISE_HEADER(calls, blocks) {
