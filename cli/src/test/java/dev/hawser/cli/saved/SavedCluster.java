@@ -42,7 +42,7 @@ record SavedCluster(LocalCluster cluster, Expected expected) implements AutoClos
             var expected = Json.read(Files.readString(saved.getPath(Expected.FILE)), Expected.class);
             var plan = ClusterPlan.servers(expected.stores())
                     .gateways(expected.gateways())
-                    .jvmOptions("-Xmx1g");
+                    .jvmOptions("-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
             var cluster = LocalCluster.create(folder, expected.secured() ? plan.secured() : plan);
             for (ServerProcess server : cluster.servers()) {
                 Folders.delete(server.dataFolder());

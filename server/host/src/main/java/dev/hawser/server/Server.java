@@ -223,12 +223,16 @@ public final class Server {
      * @throws IOException if the disk cannot be used, or is another server's
      */
     public static Server start(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
-        Directory saved = new DirectoryFile(world.disk()).load();
+        var file = new DirectoryFile(world.disk());
+        Directory saved = file.load();
         FolderLabel label = FolderLabel.read(world.disk());
         long cluster = saved != null ? saved.cluster() : label != null ? label.cluster() : 0;
         if (cluster != 0) {
             new FolderLabel(cluster, settings.self().id()).claim(world.disk());
             world.joinCluster(cluster);
+        }
+        if (saved != null) {
+            file.raiseFormat(saved);
         }
         Changeover changeover = saved != null && settings.self().store()
                 ? Changeover.begin(world.disk(), settings.self().id(), saved)

@@ -29,7 +29,10 @@ public final class DirectoryFile {
     private static final String UNFINISHED = "directory.writing";
     private static final int MAGIC = 0x48574452;
     /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
+
+    /** Every later format has only added to this one, so its files are read as they are. */
+    private static final int OLDEST_FORMAT = 5;
 
     private static final int HEADER_BYTES = 12;
     private static final int MAX_BYTES = 64 << 20;
@@ -38,6 +41,8 @@ public final class DirectoryFile {
 
     /** The server for which the folder has yet to be labelled, or 0. */
     private int unlabelledFor;
+
+    private boolean hasLoadedOlderFormat;
 
     public DirectoryFile(Disk disk) {
         this.disk = disk;
@@ -66,6 +71,17 @@ public final class DirectoryFile {
             }
         }
         return newest;
+    }
+
+    /**
+     * Gives the folder this release's format, if {@link #load} has met an older one. It must come before any other write, so that an
+     * older release refuses the folder and never misreads it. Each step replaces one whole file, so it can be interrupted and repeated.
+     */
+    public void raiseFormat(Directory loaded) throws IOException {
+        if (hasLoadedOlderFormat) {
+            save(loaded);
+            LOG.info("The data folder now has format {}, which earlier releases cannot open", FORMAT);
+        }
     }
 
     public void save(Directory directory) throws IOException {
@@ -109,12 +125,19 @@ public final class DirectoryFile {
             LOG.warn("The file {} is damaged, and will be written again", name);
             return null;
         }
-        if (bytes.getInt(4) != FORMAT) {
+        int format = bytes.getInt(4);
+        if (format < OLDEST_FORMAT || format > FORMAT) {
             throw new IOException(
-                    ("the file %s has format %d, and this release reads format %d. Start the release that wrote it, and carry the data"
-                                    + " over by backup and restore: see 'Upgrading' in docs/operations.md")
-                            .formatted(name, bytes.getInt(4), FORMAT));
+                    ("the file %s has format %d, and this release reads formats %d to %d. Start the release that wrote it%s: see"
+                                    + " 'Upgrading' in docs/operations.md")
+                            .formatted(
+                                    name,
+                                    format,
+                                    OLDEST_FORMAT,
+                                    FORMAT,
+                                    format > FORMAT ? "" : ", and carry the data over by backup and restore"));
         }
+        hasLoadedOlderFormat |= format < FORMAT;
         return Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
     }
 
