@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the index of this folder and the README's known issues from the pages here. Run it after changing a page."""
+"""Writes the index of this folder and docs/known-issues.md from the pages here. Run it after changing a page."""
 import pathlib
 import re
 
@@ -25,16 +25,17 @@ for page in sorted(here.glob('*.md')):
 bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
 
 rows = ''.join('| [{title}]({page}) | {reports} | {harm} | {state} |\n'.format(**bug) for bug in bugs)
-(here / 'README.md').write_text(f'''# Bugs
-
-One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
-A bug that is open has a test that is expected to fail, and a line in the README's [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
-
-| Bug | Reports | Harm | State |
-|---|---|---|---|
-{rows}''')
+(here / 'README.md').write_text(
+    '# Bugs\n\n'
+    'One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix'
+    ' with what that cost, and its test. The ids are those of the reviews that reported them.\n'
+    'A bug that is open has a test that is expected to fail, and a line among the'
+    ' [known issues](../../docs/known-issues.md). `index.py` writes both that list and this one.\n\n'
+    f'| Bug | Reports | Harm | State |\n|---|---|---|---|\n{rows}')
 
 issues = ''.join(
-    f'- {bug["for_users"]} ([{bug["harm"]}](journal/bugs/{bug["page"]}))\n' for bug in bugs if 'for_users' in bug)
-readme = here.parent.parent / 'README.md'
-readme.write_text(re.sub(r'(## Known issues\n\n.+\n\n)(?:- .+\n)*', lambda found: found[1] + issues, readme.read_text()))
+    '- {for_users} ([{harm}](../journal/bugs/{page}))\n'.format(**bug) for bug in bugs if 'for_users' in bug)
+(here.parent.parent / 'docs/known-issues.md').write_text(
+    '# Known issues\n\n'
+    'These bugs are open, worst first. Each link names the harm, and leads to the cause and the test.'
+    f' The design lists the [limits](design.md#known-limits) that break no promise.\n\n{issues}')

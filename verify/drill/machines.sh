@@ -44,7 +44,7 @@ power_on() {
 boot() {
   hostname "$2"
   mount --bind "$1" "$1"
-  cd "$1"
+  cd "$1" || exit
   mount --bind -o ro /usr usr
   mount -t proc proc proc
   mount --bind -o ro proc/sys proc/sys
@@ -64,7 +64,8 @@ init_of() { pgrep --parent "$(<"port-$1.pid")"; }
 
 # Kills everything on the machine at once. Unlike a real loss of power, it keeps what was written but not synced.
 power_off() {
-  local parent=$(<"port-$1.pid")
+  local parent
+  parent=$(<"port-$1.pid")
   on "$1" journalctl --unit hawser --output cat >>"port-$1.log"
   kill -KILL "$(init_of "$1")"
   await 30 test ! -e "/proc/$parent"

@@ -30,4 +30,16 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Simulated time makes these tests indifferent to each other's load. -->
+          <forkCount>0.15C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -106,7 +106,8 @@ start_assembly() {
 stamp_lines() { while IFS= read -r line; do printf '%(%T)T %s\n' -1 "$line"; done; }
 
 keep_status_at() {
-  await "$1" 3600 && { operate status || true; operate status --shares bench/; } >"$out/$2.status" 2>&1 || true
+  await "$1" 3600 || return 0
+  { operate status || true; operate status --shares bench/ || true; } >"$out/$2.status" 2>&1
 }
 
 # A machine that is up refuses a connection to a port on which nothing listens.

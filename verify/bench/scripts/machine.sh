@@ -124,7 +124,7 @@ restore() {
   case $fault in
     restart-all) start_server ;;
     lose-group) kill -CONT "$server" ;;
-    slow-server) ip rule flush table $ROUTES ;;
+    slow-server) ip rule flush table "$ROUTES" ;;
   esac
 }
 
@@ -159,7 +159,7 @@ follow_run() {
 }
 
 stop_everything() {
-  [[ $fault != slow-server ]] || ip rule flush table $ROUTES 2>/dev/null || true
+  [[ $fault != slow-server ]] || ip rule flush table "$ROUTES" 2>/dev/null || true
   local children
   children=$(pgrep -P $$) || true
   # shellcheck disable=SC2086

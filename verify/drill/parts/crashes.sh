@@ -24,7 +24,8 @@ hawser remove 4
 
 step "All servers lost power"
 for n in 1 2 3; do power_off $n & done
-wait $(jobs -p | grep -vx "$load")
+mapfile -t others < <(jobs -p | grep -vx "$load")
+wait "${others[@]}"
 for n in 1 2 3; do power_on $n; done
 whole
 

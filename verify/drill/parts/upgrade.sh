@@ -18,7 +18,8 @@ contents() { for share in "${shares[@]}"; do "$1" get "$share"; done; }
 
 # refuses_folder N: the server exits, says why, and leaves the folder as it was.
 refuses_folder() {
-  local before=$(cat "port-$1"/var/lib/hawser/* | cksum)
+  local before
+  before=$(cat "port-$1"/var/lib/hawser/* | cksum)
   start "$1"
   logs "$1" "$2"
   await 30 on "$1" systemctl is-failed hawser
