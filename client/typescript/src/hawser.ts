@@ -144,10 +144,9 @@ export class Hawser extends Handle {
     }
     const meant = id ?? this.#unfinishedDeletions.get(name) ?? share;
     if (meant !== share) {
-      this.#unfinishedDeletions.delete(name);
       throw new HawserError(
         `The share '${name}' that an earlier call could not finish deleting is gone. The name now belongs to a new share, ` +
-          'which has been left alone. To delete that one too, call again.',
+          `which has been left alone. To delete that one too, call delete('${name}', ${share}).`,
       );
     }
     try {

@@ -85,11 +85,11 @@ public interface Hawser extends AutoCloseable {
      * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
      *     cluster finishes it. Repeat it only with {@link #delete(String, int)}, as this call means whichever share has the name
      * @throws HawserException if this repeats such a call on the same connection, and the name has a new share by now. That share is left
-     *     alone
+     *     alone, however often the call is repeated, until {@link #delete(String, int)} names it
      */
     boolean delete(String name);
 
-    /** Does what {@link #delete(String)} does, without blocking. */
+    /** Does what {@link #delete(String)} does, without blocking. Once the order has gone out, {@code cancel} returns false. */
     CompletableFuture<Boolean> deleteAsync(String name);
 
     /**
@@ -150,7 +150,12 @@ public interface Hawser extends AutoCloseable {
     /**
      * Starts a transaction and returns at once. Many may be in flight, and they commit in no promised order. The body
      * runs, and runs again after a conflict, on {@linkplain HawserBuilder#executor the connection's executor}. The future
-     * fails only if the body throws. Cancelling it does not stop the transaction.
+     * fails only if the body throws.
+     *
+     * <p>Ending the future early, or a stage that depends on it, stops the transaction with nothing written. That goes for {@code
+     * cancel}, {@code orTimeout}, {@code completeOnTimeout} and {@code complete}. While a commit is under way it is too late: {@code
+     * cancel} returns false, a timeout does not fire, and the future gets the outcome. If that commit loses, the body does not run again,
+     * and the future ends as was asked. A {@code get} that times out stops nothing, so cancel the future after it.
      */
     default <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(Function<Transaction, T> body) {
         return transactAsync(TransactionOptions.DEFAULT, body);
@@ -192,7 +197,11 @@ public interface Hawser extends AutoCloseable {
     /** Does what {@link #resolve} does, without blocking. */
     CompletableFuture<Resolution> resolveAsync(TransactionId id);
 
-    /** Returns this process's newest snapshot. It needs no server, never blocks, and may be held for any time. */
+    /**
+     * Returns this process's newest snapshot. It needs no server, never blocks, and may be held for any time.
+     *
+     * @throws IllegalStateException inside a transaction's body, whose commit would not be checked against its reads
+     */
     Snapshot snapshot();
 
     /**

@@ -10,15 +10,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Places are named by element, never by position, so every change of order is blind: it is carried out on the list as
  * it stands when the leader orders the commit. An element's value and its place are apart, so changing one never
  * conflicts with changing the other.
+ *
+ * <p>Adding an element under an id that the list has throws {@link KeyOccupiedException}. To replace that element, call {@link #replace},
+ * or {@link #remove} it first in the same transaction.
  */
 public interface SharedList<V> extends SharedCollection {
-    /** Puts an element at the end. An element with that id is replaced. Blind. */
+    /** Puts an element at the end. Reads only that id, which must be new. */
     void append(Transaction tx, String id, V value);
 
-    /** Puts an element before the anchor, or at the end if the anchor is gone. An element with that id is replaced. Blind. */
+    /** Puts an element before the anchor, or at the end if the anchor is gone. Reads only that id, which must be new. */
     void insertBefore(Transaction tx, String anchor, String id, V value);
 
-    /** Puts an element after the anchor, or at the end if the anchor is gone. An element with that id is replaced. Blind. */
+    /** Puts an element after the anchor, or at the end if the anchor is gone. Reads only that id, which must be new. */
     void insertAfter(Transaction tx, String anchor, String id, V value);
 
     /** Moves an element before the anchor. Does nothing if either is gone. Blind. */

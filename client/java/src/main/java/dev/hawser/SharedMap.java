@@ -58,10 +58,11 @@ public interface SharedMap<K, V> extends SharedCollection {
     void update(Transaction tx, K key, Update update);
 
     /**
-     * Moves an object byte for byte to a key of this or another map, in any open share, replacing what is there. Reads the
-     * key that it leaves. To move and change an object, move it first, and then put the changed value at the target.
+     * Moves an object byte for byte to a key of this or another map, in any open share. Reads both
+     * keys. To move and change an object, move it first, and then put the changed value at the target.
      *
      * @return false, having changed nothing, if there is no such object
+     * @throws KeyOccupiedException if the target key has another object. To replace that, {@link #delete} it first in the same transaction
      */
     <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey);
 

@@ -45,4 +45,10 @@ public interface Snapshot extends ReadContext {
      * @throws ShareUnavailableException if it is open, but unavailable
      */
     Share share(String name);
+
+    /**
+     * Returns this snapshot in a form that may be read inside a transaction's body, where reading the snapshot itself throws {@link
+     * IllegalStateException}. The commit is not checked against these reads, so a write that rests on them can overwrite another's update.
+     */
+    ReadContext unchecked();
 }

@@ -22,6 +22,12 @@ public interface Transaction extends ReadContext {
     long snapshotTime();
 
     /**
+     * Returns this run's snapshot, without its writes, for reads that the commit is not checked against. Use it to look for a candidate, such
+     * as an empty slot, and then read that through the transaction. A write that rests on these reads alone can overwrite another's update.
+     */
+    ReadContext unchecked();
+
+    /**
      * Tells whether this process has seen a commit overwrite something that this run has read. The run then cannot commit, so a long
      * body may as well return at once, with any value: its writes and its value are dropped, and it runs again under a turn. False is
      * no promise that it will commit. The cost grows with what has been read.

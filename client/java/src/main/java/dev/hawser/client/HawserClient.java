@@ -17,8 +17,8 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
+import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.threads.ListenerFailures;
-import dev.hawser.client.transaction.Bodies;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -187,9 +187,10 @@ public final class HawserClient implements Hawser {
             return engine.bodies.start(options, body);
         }
         long startMicros = loop.nowMicros();
-        // A dependent stage would wrap what the body threw, and would report nothing once it is cancelled.
-        var result = new CompletableFuture<Outcome<T>>();
-        engine.bodies.start(followed(options), body).whenComplete((outcome, thrown) -> {
+        CompletableFuture<Outcome<T>> call = engine.bodies.start(followed(options), body);
+        // An ordinary stage would wrap what the body threw. Like one, this future stops the call if it is ended early.
+        CompletableFuture<Outcome<T>> result = call.newIncompleteFuture();
+        call.whenComplete((outcome, thrown) -> {
             if (thrown == null) {
                 result.complete(reported(options, startMicros, outcome));
             } else {
@@ -251,27 +252,20 @@ public final class HawserClient implements Hawser {
 
     @Override
     public Snapshot snapshot() {
+        InsideBody.forbidRead("snapshot()");
         return engine.views.latest();
     }
 
     @Override
     public <T extends @Nullable Object> T read(Function<Snapshot, T> block) {
-        requireOutsideBody("read");
+        InsideBody.forbidRead("read()");
         return block.apply(snapshot());
     }
 
     @Override
     public Snapshot lastWholeSnapshot() {
-        requireOutsideBody("lastWholeSnapshot");
+        InsideBody.forbidRead("lastWholeSnapshot()");
         return engine.views.lastWhole();
-    }
-
-    private static void requireOutsideBody(String method) {
-        if (Bodies.isInsideBody()) {
-            throw new IllegalStateException(
-                    "Inside a transaction, " + method + " would see another snapshot, and the commit "
-                            + "would not be checked against it. Pass the transaction to the collection instead.");
-        }
     }
 
     @Override

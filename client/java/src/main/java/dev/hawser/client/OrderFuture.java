@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.UnavailableException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,8 +16,12 @@ final class OrderFuture<T> extends CompletableFuture<T> {
 
     @Override
     public boolean cancel(boolean mayInterruptIfRunning) {
-        order.cancel(false);
-        return super.cancel(mayInterruptIfRunning);
+        boolean isTooLate = order instanceof Order<T> irrevocable && !irrevocable.tryWithdraw();
+        if (order.cancel(false) && isTooLate) {
+            super.completeExceptionally(new UnavailableException(
+                    "The call was cancelled after its order had gone out. That may have taken effect, or may still."));
+        }
+        return !isTooLate && super.cancel(mayInterruptIfRunning);
     }
 
     @Override

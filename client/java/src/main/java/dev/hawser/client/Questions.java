@@ -131,7 +131,7 @@ final class Questions {
      * The request names the share's id, since it may be repeated after another share has taken the name.
      * This process drops its own copy at once, or it would be given that if it created the name again.
      */
-    CompletableFuture<Boolean> delete(String name) {
+    Order<Boolean> delete(String name) {
         return asCall(call -> find(name)
                 .thenCompose(found -> deleteUnlessNew(name, found.share(), call))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
@@ -139,7 +139,7 @@ final class Questions {
                         : CompletableFuture.failedFuture(failure)));
     }
 
-    CompletableFuture<Boolean> delete(String name, int share) {
+    Order<Boolean> delete(String name, int share) {
         return asCall(call -> find(name)
                 .thenCompose(found -> found.share() == share
                         ? orderDeletion(name, share, call)
@@ -153,23 +153,22 @@ final class Questions {
                 }));
     }
 
-    private CompletableFuture<Boolean> deleteUnlessNew(String name, int share, CompletableFuture<Boolean> call) {
+    private CompletableFuture<Boolean> deleteUnlessNew(String name, int share, Order<Boolean> call) {
         if (call.isDone()) {
             return call;
         }
         Integer earlier = unfinishedDeletions.get(name);
         if (earlier != null && earlier != share) {
-            unfinishedDeletions.remove(name);
             throw new HawserException(
                     ("The share '%s' that an earlier call could not finish deleting is gone. The name now belongs"
-                                    + " to a new share, which has been left alone. To delete that one too, call again.")
-                            .formatted(name));
+                                    + " to a new share, which has been left alone. To delete that one too, call delete(\"%1$s\", %2$d).")
+                            .formatted(name, share));
         }
         return orderDeletion(name, share, call);
     }
 
-    private CompletableFuture<Boolean> orderDeletion(String name, int share, CompletableFuture<Boolean> call) {
-        if (call.isDone()) {
+    private CompletableFuture<Boolean> orderDeletion(String name, int share, Order<Boolean> call) {
+        if (!call.tryGive()) {
             return call;
         }
         call.whenComplete((deleted, failure) -> {
@@ -221,12 +220,13 @@ final class Questions {
                         () -> true));
     }
 
-    CompletableFuture<String> admin(String command, String arguments) {
+    Order<String> admin(String command, String arguments) {
         Objects.requireNonNull(command);
         Objects.requireNonNull(arguments);
-        return asCall(call -> order(
-                        call, number -> new ToGateway.Admin(number, command, arguments), ToProcess.AdminReply.class)
-                .thenApply(ToProcess.AdminReply::result));
+        return asCall(call -> call.tryGive()
+                ? order(call, number -> new ToGateway.Admin(number, command, arguments), ToProcess.AdminReply.class)
+                        .thenApply(ToProcess.AdminReply::result)
+                : call);
     }
 
     CompletableFuture<Resolution> resolve(TransactionId id) {
@@ -260,8 +260,8 @@ final class Questions {
     }
 
     /** Runs the steps of a call that gives orders. A caller who stops waiting cancels the result, which the steps are given to look at. */
-    private static <T> CompletableFuture<T> asCall(Function<CompletableFuture<T>, CompletableFuture<T>> steps) {
-        var call = new CompletableFuture<T>();
+    private static <T> Order<T> asCall(Function<Order<T>, CompletableFuture<T>> steps) {
+        var call = new Order<T>();
         steps.apply(call).whenComplete((value, failure) -> {
             if (failure == null) {
                 call.complete(value);

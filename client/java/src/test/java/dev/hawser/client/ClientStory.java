@@ -7,6 +7,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.Share;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -85,8 +86,11 @@ abstract class ClientStory {
 
     /** Tells a call that opens a share once more that the view is current. */
     final void confirmView() {
+        // The test plays the gateway, also on a thread that is inside a body.
+        boolean wasInside = InsideBody.set(false);
         loop.passMillis(1);
         gateway.send(new ToProcess.FrameEnd(client.snapshot().time(), gateway.lastProbe));
+        InsideBody.set(wasInside);
     }
 
     /** Breaks the link, and returns how the client greets the next gateway. */

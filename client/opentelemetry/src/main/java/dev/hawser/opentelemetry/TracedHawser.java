@@ -49,9 +49,10 @@ final class TracedHawser implements Hawser {
             TransactionOptions options, Function<Transaction, T> body) {
         var spans = new TransactionSpans(tracer, options.label());
         try {
-            // A dependent stage would wrap what the body threw, and cancelling it would leave the span open.
-            var result = new CompletableFuture<Outcome<T>>();
-            hawser.transactAsync(spans.withWaits(options), spans.withRuns(body)).whenComplete((outcome, thrown) -> {
+            CompletableFuture<Outcome<T>> call = hawser.transactAsync(spans.withWaits(options), spans.withRuns(body));
+            // An ordinary stage would wrap what the body threw, and cancelling it would leave the span open.
+            CompletableFuture<Outcome<T>> result = call.newIncompleteFuture();
+            call.whenComplete((outcome, thrown) -> {
                 spans.end(outcome, thrown);
                 if (thrown == null) {
                     result.complete(outcome);

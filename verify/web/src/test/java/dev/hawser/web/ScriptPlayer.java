@@ -99,9 +99,14 @@ final class ScriptPlayer {
                 case "edit" -> boxAt(tx, key).ifPresent(old -> put(key, box.with(old.weight() + 1, box)));
                 case "update" ->
                     boxAt(tx, key).ifPresent(old -> slots.update(tx, key, Update.set("weight", box.weight())));
-                case "moveTo" -> slots.moveTo(tx, key, slots, other);
+                case "moveTo" -> {
+                    if (!key.equals(other) && slots.containsKey(tx, key)) {
+                        slots.delete(tx, other);
+                    }
+                    slots.moveTo(tx, key, slots, other);
+                }
                 case "copy" -> boxAt(tx, key).ifPresent(found -> put(other, found));
-                case "copyEarlier" -> boxAt(earlier, key).ifPresent(found -> put(other, found));
+                case "copyEarlier" -> boxAt(earlier.unchecked(), key).ifPresent(found -> put(other, found));
                 case "swap" ->
                     boxAt(tx, key)
                             .ifPresent(first -> boxAt(tx, other).ifPresent(second -> {
@@ -111,7 +116,11 @@ final class ScriptPlayer {
                 case "takeSize" -> boxAt(tx, other).ifPresent(found -> put(key, box.with(box.weight(), found)));
                 case "enqueue" -> boxAt(tx, key).ifPresent(found -> queue.append(tx, found));
                 case "dequeue" -> put(key, queue.poll(tx));
-                case "toList" -> boxAt(tx, key).ifPresent(found -> list.append(tx, other, found));
+                case "toList" ->
+                    boxAt(tx, key).ifPresent(found -> {
+                        list.remove(tx, other);
+                        list.append(tx, other, found);
+                    });
                 case "fromList" -> put(key, list.get(tx, other));
                 default -> throw new IllegalArgumentException("There is no step " + step);
             }

@@ -131,6 +131,7 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     }
 
     private void insert(Transaction tx, Write.Place place, String id, V value) {
+        requireVacant(tx, keys.keyOf(id), "remove");
         mapper.put(writer(tx), keys.keyOf(id), value);
         writer(tx).write(place);
     }

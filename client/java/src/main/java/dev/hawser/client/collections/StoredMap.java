@@ -14,7 +14,6 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
-import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.client.values.ReadOnly;
 import dev.hawser.kernel.keys.Key;
@@ -84,10 +83,13 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         if (object == null) {
             return false;
         }
-        Change.Put arrival = new Change.Put(other.store(targetKey), object);
-        ShareWriter destination = other.writer(tx);
+        Key arrival = other.store(targetKey);
+        if (other.share.equals(share) && arrival.equals(store(key))) {
+            return true;
+        }
+        other.requireVacant(tx, arrival, "delete");
         delete(tx, key);
-        destination.write(arrival);
+        other.writer(tx).write(new Change.Put(arrival, object));
         return true;
     }
 

@@ -18,6 +18,10 @@ public final class Raw {
         if (context instanceof RawTransaction tx) {
             return tx.writer(share);
         }
+        if (context instanceof RawSnapshot.Unchecked unchecked) {
+            return unchecked.snapshot().reader(share);
+        }
+        InsideBody.forbidRead("a snapshot");
         return inside(context, RawSnapshot.class).reader(share);
     }
 

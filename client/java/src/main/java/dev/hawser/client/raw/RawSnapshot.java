@@ -1,5 +1,6 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.ReadContext;
 import dev.hawser.Snapshot;
 
 /** What every {@link Snapshot} is on the inside. */
@@ -10,4 +11,12 @@ public interface RawSnapshot extends Snapshot {
      * @throws dev.hawser.ShareNotOpenException if the snapshot does not hold it
      */
     ShareReader reader(String share);
+
+    @Override
+    default ReadContext unchecked() {
+        return new Unchecked(this);
+    }
+
+    /** A snapshot that may be read inside a transaction's body. */
+    record Unchecked(RawSnapshot snapshot) implements ReadContext {}
 }

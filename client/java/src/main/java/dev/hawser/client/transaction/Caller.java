@@ -8,5 +8,13 @@ interface Caller {
     /** Has the body run for an attempt with this number and rank. Among many calls, its thread need not be woken at once. */
     void runAgain(int attempt, long rank, boolean amongMany);
 
+    /** Tells whether it still wants an attempt that writes to be sent. If so, it must stay for the verdict. */
+    default boolean tryHold() {
+        return true;
+    }
+
+    /** Tells it that the attempt was not applied, so that it may leave again. */
+    default void release() {}
+
     void end(Ending ending);
 }

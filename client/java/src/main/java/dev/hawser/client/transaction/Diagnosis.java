@@ -169,6 +169,11 @@ final class Diagnosis {
         return null;
     }
 
+    /** Nobody is left to see this ending. */
+    Ending cancelled() {
+        return refused(RefusalReason.CLOSED, "Its caller has left.");
+    }
+
     Ending refusedForLackOf(String share) {
         return refused(
                 RefusalReason.UNAVAILABLE,

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.ReadContext;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.client.raw.RawTransaction;
@@ -71,6 +72,11 @@ final class Draft implements RawTransaction {
     @Override
     public long snapshotTime() {
         return snapshot.time();
+    }
+
+    @Override
+    public ReadContext unchecked() {
+        return snapshot.unchecked();
     }
 
     @Override

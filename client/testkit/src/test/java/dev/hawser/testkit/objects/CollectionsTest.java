@@ -1,8 +1,10 @@
 package dev.hawser.testkit.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AbortReason;
+import dev.hawser.KeyOccupiedException;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.SharedCounter;
@@ -210,11 +212,13 @@ class CollectionsTest extends TwoProcesses {
                 model.add(model.indexOf(anchor), id);
             }
         } else {
-            jobs.insertAfter(tx, anchor, id, SHORT);
-            if (!id.equals(anchor) || !model.contains(id)) {
-                model.remove(id);
-                model.add(model.contains(anchor) ? model.indexOf(anchor) + 1 : model.size(), id);
+            if (model.remove(id)) {
+                assertThatThrownBy(() -> jobs.insertAfter(tx, anchor, id, SHORT))
+                        .isInstanceOf(KeyOccupiedException.class);
+                jobs.remove(tx, id);
             }
+            jobs.insertAfter(tx, anchor, id, SHORT);
+            model.add(model.contains(anchor) ? model.indexOf(anchor) + 1 : model.size(), id);
         }
     }
 

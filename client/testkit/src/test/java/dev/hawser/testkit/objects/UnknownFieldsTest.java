@@ -93,6 +93,7 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void aMoveToAnotherKeyCanBeFollowedByAnEdit() throws Exception {
         us.run(tx -> {
+            older(yard).delete(tx, "b");
             older(yard).moveTo(tx, "a", older(yard), "b");
             older(yard).put(tx, "b", new OldBox("X", 9));
         });

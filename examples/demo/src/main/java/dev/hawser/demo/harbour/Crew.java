@@ -20,13 +20,11 @@ final class Crew {
     private record Place(Area area, String slot, Box box) {}
 
     private final String name;
-    private final Hawser hawser;
     private final List<Area> yards;
     private final List<Area> berths;
 
     Crew(String name, Hawser hawser) {
         this.name = name;
-        this.hawser = hawser;
         List<Area> areas = Area.openAll(hawser);
         yards = areas.stream()
                 .filter(area -> area.layout().kind() == Layout.Kind.YARD)
@@ -37,7 +35,7 @@ final class Crew {
     }
 
     void restack(Transaction tx) {
-        anyOf(placesIn(yards)).ifPresent(place -> move(tx, place, yards));
+        anyOf(placesIn(tx, yards)).ifPresent(place -> move(tx, place, yards));
     }
 
     /** Does the first job of a berth's schedule, or drops it if a planner has taken its container elsewhere. */
@@ -48,7 +46,7 @@ final class Crew {
             Map.Entry<String, Lift> job = jobs.entrySet().iterator().next();
             boolean loads = job.getValue().direction() == Lift.Direction.LOAD;
             berth.schedule().remove(tx, job.getKey());
-            for (Place place : placesIn(loads ? yards : List.of(berth))) {
+            for (Place place : placesIn(tx, loads ? yards : List.of(berth))) {
                 if (place.box().number().equals(job.getKey()) && move(tx, place, loads ? List.of(berth) : yards)) {
                     berth.lifts().add(tx, 1);
                 }
@@ -62,7 +60,7 @@ final class Crew {
     /** Writes a sensor's reading without reading the container, on the condition that it is still in that slot. */
     void reportTemperature(Transaction tx) {
         double celsius = ThreadLocalRandom.current().nextInt(-190, -170) / 10.0;
-        anyOf(placesIn(yards).stream()
+        anyOf(placesIn(tx, yards).stream()
                         .filter(place -> place.box().celsius() != null)
                         .toList())
                 .ifPresent(place -> place.area()
@@ -83,11 +81,11 @@ final class Crew {
 
     /** Adds a job. The fuller the ship, the likelier it is a discharge, so that ships neither fill nor drain. */
     private void plan(Transaction tx, Area berth) {
-        List<Place> aboard = placesIn(List.of(berth));
+        List<Place> aboard = placesIn(tx, List.of(berth));
         boolean loads =
                 ThreadLocalRandom.current().nextInt(berth.layout().slots().size()) >= aboard.size();
         List<String> planned = berth.schedule().ids(tx);
-        Optional<Box> box = anyOf((loads ? placesIn(yards) : aboard)
+        Optional<Box> box = anyOf((loads ? placesIn(tx, yards) : aboard)
                 .stream()
                         .map(Place::box)
                         .filter(candidate -> !planned.contains(candidate.number()))
@@ -98,7 +96,7 @@ final class Crew {
 
     private boolean move(Transaction tx, Place from, List<Area> targets) {
         Area target = anyOf(targets).orElseThrow();
-        String slot = anyOf(target.emptySlots(hawser.snapshot())).orElse(null);
+        String slot = anyOf(target.emptySlots(tx.unchecked())).orElse(null);
         Box box = from.area().slots().get(tx, from.slot());
         if (slot == null
                 || box == null
@@ -111,10 +109,10 @@ final class Crew {
         return true;
     }
 
-    private List<Place> placesIn(List<Area> areas) {
+    private List<Place> placesIn(Transaction tx, List<Area> areas) {
         List<Place> places = new ArrayList<>();
         for (Area area : areas) {
-            area.boxes(hawser.snapshot()).forEach((slot, box) -> places.add(new Place(area, slot, box)));
+            area.boxes(tx.unchecked()).forEach((slot, box) -> places.add(new Place(area, slot, box)));
         }
         return places;
     }

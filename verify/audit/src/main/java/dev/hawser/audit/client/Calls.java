@@ -113,6 +113,7 @@ final class Calls {
     }
 
     void insertBefore(Block block, String id, String anchor) {
+        block.plan().remove(tx(), id);
         block.plan().insertBefore(tx(), anchor, id, stamp);
         note(Verb.INSERT_BEFORE, block, id, anchor);
     }

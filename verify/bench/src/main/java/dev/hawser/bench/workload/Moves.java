@@ -1,7 +1,6 @@
 package dev.hawser.bench.workload;
 
 import dev.hawser.SharedMap;
-import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -108,7 +107,7 @@ public final class Moves implements Workload {
         boolean leaves = index >= RESIDENTS_PER_SHARE && fromShare == home;
         int toShare = leaves ? (home + 1 + random.nextInt(shares - 1)) % shares : home;
         SharedMap<Integer, Slot> targets = process.holdings(toShare).slots();
-        int toSlot = emptySlot(process.snapshot(), tx, targets, random);
+        int toSlot = emptySlot(tx, targets, random);
 
         targets.put(tx, toSlot, targets.require(tx, toSlot).holding(number));
         sources.put(tx, fromSlot, source.holding(Slot.NO_CONTAINER));
@@ -119,11 +118,10 @@ public final class Moves implements Workload {
     }
 
     /** Searches outside the transaction, so that the full slots passed on the way are not among its reads. */
-    private static int emptySlot(
-            Snapshot view, Transaction tx, SharedMap<Integer, Slot> slots, RandomGenerator random) {
+    private static int emptySlot(Transaction tx, SharedMap<Integer, Slot> slots, RandomGenerator random) {
         while (true) {
             int slot = random.nextInt(SLOTS_PER_SHARE);
-            Slot seen = Hints.peek(slots, view, slot);
+            Slot seen = Hints.peek(slots, tx.unchecked(), slot);
             if (seen != null && seen.isEmpty() && slots.require(tx, slot).isEmpty()) {
                 return slot;
             }

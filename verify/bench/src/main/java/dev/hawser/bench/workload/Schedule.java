@@ -2,7 +2,6 @@ package dev.hawser.bench.workload;
 
 import dev.hawser.SharedCounter;
 import dev.hawser.SharedList;
-import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +41,7 @@ public record Schedule(String run, int processes) implements Workload {
     @Override
     public void load(Transaction tx, int share, Holdings holdings) {
         for (int owner = processes; owner < processes + unownedJobs(); owner++) {
+            holdings.jobs().remove(tx, jobOf(owner));
             holdings.jobs().append(tx, jobOf(owner), Note.ofSize(JOB_BYTES));
         }
     }
@@ -99,15 +99,16 @@ public record Schedule(String run, int processes) implements Workload {
             long amount = Job.randomAmount(random);
             return switch (edit) {
                 case APPEND ->
-                    job(
-                            amount,
-                            tx -> jobs.append(tx, own, Note.ofSize(JOB_BYTES).rewritten(amount)));
+                    job(amount, tx -> {
+                        jobs.remove(tx, own);
+                        jobs.append(tx, own, Note.ofSize(JOB_BYTES).rewritten(amount));
+                    });
                 case UPDATE ->
                     job(amount, tx -> {
                         Note current = Objects.requireNonNull(jobs.get(tx, own), "a confirmed job is gone");
                         jobs.replace(tx, own, current.rewritten(amount));
                     });
-                case MOVE -> job(0, tx -> jobs.moveBefore(tx, own, anotherJob(random)));
+                case MOVE -> job(0, tx -> jobs.moveBefore(tx, own, anotherJob(tx, random)));
                 case REMOVE -> job(-ownTally, tx -> jobs.remove(tx, own));
                 case COUNT -> job(amount, tx -> lifts.add(tx, amount));
             };
@@ -126,11 +127,10 @@ public record Schedule(String run, int processes) implements Workload {
             return new Job(edit.name().toLowerCase(Locale.ROOT), 0, amount, body);
         }
 
-        private String anotherJob(RandomGenerator random) {
-            Snapshot view = process.snapshot();
+        private String anotherJob(Transaction tx, RandomGenerator random) {
             while (true) {
                 String id = jobOf(random.nextInt(owners));
-                if (!id.equals(own) && jobs.get(view, id) != null) {
+                if (!id.equals(own) && jobs.get(tx.unchecked(), id) != null) {
                     return id;
                 }
             }

@@ -3,6 +3,7 @@ package dev.hawser.simulation.model;
 import dev.hawser.ReadContext;
 import dev.hawser.Share;
 import dev.hawser.SharedList;
+import dev.hawser.Transaction;
 import dev.hawser.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,19 +40,19 @@ record ListSubject(String share) implements Subject<List<Map.Entry<String, Long>
                 Operation.blind(
                         this,
                         "append " + element,
-                        (tx, handle) -> list(handle).append(tx, id, value),
+                        (tx, handle) -> without(id, tx, handle).append(tx, id, value),
                         state -> insert(state, element, "", 0));
             case 2 ->
                 Operation.blind(
                         this,
                         "insert " + element + " before " + anchor,
-                        (tx, handle) -> list(handle).insertBefore(tx, anchor, id, value),
+                        (tx, handle) -> without(id, tx, handle).insertBefore(tx, anchor, id, value),
                         state -> insert(state, element, anchor, 0));
             case 3 ->
                 Operation.blind(
                         this,
                         "insert " + element + " after " + anchor,
-                        (tx, handle) -> list(handle).insertAfter(tx, anchor, id, value),
+                        (tx, handle) -> without(id, tx, handle).insertAfter(tx, anchor, id, value),
                         state -> insert(state, element, anchor, 1));
             case 4 ->
                 Operation.blind(
@@ -91,6 +92,12 @@ record ListSubject(String share) implements Subject<List<Map.Entry<String, Long>
 
     private static int positionOf(List<Map.Entry<String, Long>> state, String id) {
         return state.stream().map(Map.Entry::getKey).toList().indexOf(id);
+    }
+
+    /** An insertion that follows a removal replaces the element, and is blind. */
+    private static SharedList<Long> without(String id, Transaction tx, Share handle) {
+        list(handle).remove(tx, id);
+        return list(handle);
     }
 
     private static SharedList<Long> list(Share handle) {

@@ -47,8 +47,11 @@ class CommutingAcrossSharesTest {
 
     @Test
     void appendsThatHaveFallenBackOnTurnsFindTheirWayOut() {
-        startMoves((writer, tx) ->
-                writer.share("share0").list("jobs", String.class).append(tx, writer.client.name(), "lift"));
+        startMoves((writer, tx) -> {
+            var jobs = writer.share("share0").list("jobs", String.class);
+            jobs.remove(tx, writer.client.name());
+            jobs.append(tx, writer.client.name(), "lift");
+        });
         story.passMillis(100);
         story.leaderOf("share1").process().pause(Micros.ofMillis(300));
         story.passMillis(1_000);

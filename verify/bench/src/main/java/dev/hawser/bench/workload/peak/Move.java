@@ -1,6 +1,6 @@
 package dev.hawser.bench.workload.peak;
 
-import dev.hawser.Snapshot;
+import dev.hawser.ReadContext;
 import dev.hawser.Transaction;
 import dev.hawser.bench.workload.Container;
 import dev.hawser.bench.workload.Hints;
@@ -25,7 +25,6 @@ final class Move {
 
     private record Route(Side from, int fromSlot, Side to, int toSlot) {}
 
-    private final SimulatedProcess process;
     private final RandomGenerator random;
     private final Side one;
     private final Side other;
@@ -34,7 +33,6 @@ final class Move {
     private long addedAmount;
 
     Move(Port port, SimulatedProcess process, RandomGenerator random, int oneShare, int otherShare) {
-        this.process = process;
         this.random = random;
         this.one = new Side(oneShare, port.areaOf(oneShare), process.holdings(oneShare));
         this.other = new Side(otherShare, port.areaOf(otherShare), process.holdings(otherShare));
@@ -42,7 +40,7 @@ final class Move {
 
     void run(Transaction tx, long amount) {
         while (route == null || !follow(route, tx, amount)) {
-            route = draw();
+            route = draw(tx.unchecked());
         }
     }
 
@@ -53,8 +51,7 @@ final class Move {
         tallies.add(taken.to.share, carriedTally + addedAmount);
     }
 
-    private @Nullable Route draw() {
-        Snapshot view = process.snapshot();
+    private @Nullable Route draw(ReadContext view) {
         int oneSlot = one.area.pickSlot(random);
         int otherSlot = other.area.pickSlot(random);
         Slot first = Hints.peek(one.holdings.slots(), view, oneSlot);

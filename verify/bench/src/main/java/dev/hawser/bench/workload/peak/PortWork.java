@@ -1,7 +1,7 @@
 package dev.hawser.bench.workload.peak;
 
+import dev.hawser.ReadContext;
 import dev.hawser.SharedMap;
-import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import dev.hawser.bench.workload.Container;
 import dev.hawser.bench.workload.Hints;
@@ -28,7 +28,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
             Container container = null;
             while (container == null) {
                 if (number.get() == Slot.NO_CONTAINER) {
-                    number.set(pickContainer(holdings, random));
+                    number.set(pickContainer(tx.unchecked(), holdings, random));
                 }
                 container = holdings.containers().get(tx, number.get());
                 if (container == null) {
@@ -111,8 +111,7 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
         entries.put(tx, entry, entries.require(tx, entry).rewritten(amount));
     }
 
-    private int pickContainer(Holdings holdings, RandomGenerator random) {
-        Snapshot view = process.snapshot();
+    private int pickContainer(ReadContext view, Holdings holdings, RandomGenerator random) {
         while (true) {
             Slot slot = Hints.peek(holdings.slots(), view, Area.YARD.pickSlot(random));
             if (slot != null && !slot.isEmpty()) {
