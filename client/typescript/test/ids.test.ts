@@ -6,7 +6,7 @@ test('unknown outcomes cost an origin only now and then, and nothing is acknowle
   vi.useFakeTimers();
   onTestFinished(() => void vi.useRealTimers());
   const ids = new Ids();
-  ids.onWelcome(0);
+  ids.onWelcome(0n);
   ids.onUnknown(ids.mint());
   const lost = ids.mint();
   ids.onUnknown(lost);

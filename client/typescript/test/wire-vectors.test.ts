@@ -114,7 +114,14 @@ const toGateway: ToGateway[] = [
 ];
 
 const toProcess: ToProcess[] = [
-  { kind: 'welcome', cluster: -42n, owner: 3, time, gateways: ['127.0.0.1:7400'], commitLimit: 32 << 20 },
+  {
+    kind: 'welcome',
+    cluster: -42n,
+    owner: 0x7123_4567_89ab_cdefn,
+    time,
+    gateways: ['127.0.0.1:7400'],
+    commitLimit: 32 << 20,
+  },
   { kind: 'bookmarks', bookmarks },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'moved', share: 300, group: 2 },

@@ -21,7 +21,7 @@ export class Ids {
   readonly #ownOrigins = new Set<bigint>();
   readonly #unused = new Set<TransactionId>();
   readonly #usedForOthers = new Set<TransactionId>();
-  #owner = -1;
+  #owner = -1n;
   #origin = 0n;
   /** Whether an outcome of that origin is unknown. */
   #isSpoilt = false;
@@ -29,7 +29,7 @@ export class Ids {
   #lastBirth = 0;
   #loggedTime = 0;
 
-  onWelcome(owner: number): void {
+  onWelcome(owner: bigint): void {
     if (owner === this.#owner) return;
     this.#owner = owner;
     this.#takeOrigin();

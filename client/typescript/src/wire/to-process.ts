@@ -50,7 +50,7 @@ export interface Denial {
 }
 
 export type ToProcess =
-  | { kind: 'welcome'; cluster: bigint; owner: number; time: number; gateways: string[]; commitLimit: number }
+  | { kind: 'welcome'; cluster: bigint; owner: bigint; time: number; gateways: string[]; commitLimit: number }
   | { kind: 'commitLimit'; bytes: number }
   | { kind: 'bookmarks'; bookmarks: Bookmark[] }
   | { kind: 'goodbye'; problem: Problem }
@@ -110,7 +110,7 @@ function readMessage(input: Reader): ToProcess {
       return {
         kind: 'welcome',
         cluster: input.i64(),
-        owner: input.varint(),
+        owner: input.bigVarint(),
         time: input.varint(),
         gateways: input.list(readString),
         commitLimit: input.varint(),

@@ -10,7 +10,7 @@ import java.util.HexFormat;
  * @param origin tells the connection that minted it from all others
  * @param birth the cluster time of its minting
  */
-public record TransactionId(int owner, long origin, long birth) {
+public record TransactionId(long owner, long origin, long birth) {
     private static final HexFormat HEX = HexFormat.of();
 
     /**
@@ -19,18 +19,25 @@ public record TransactionId(int owner, long origin, long birth) {
      * @throws IllegalArgumentException if the text is no id
      */
     public static TransactionId parse(String text) {
-        if (!text.matches("\\p{XDigit}{8}-\\p{XDigit}{16}-\\p{XDigit}{16}")) {
-            throw new IllegalArgumentException("'" + text
-                    + "' is not a transaction id, which has 8, 16 and 16 hexadecimal digits with hyphens between.");
+        if (!text.matches("(\\p{XDigit}{8}){1,2}-\\p{XDigit}{16}-\\p{XDigit}{16}")) {
+            throw new IllegalArgumentException(
+                    "'" + text
+                            + "' is not a transaction id, which has three groups of 16 hexadecimal digits, or 8 in the first, with hyphens between.");
         }
+        String[] parts = text.split("-", -1);
         return new TransactionId(
-                HexFormat.fromHexDigits(text, 0, 8),
-                HexFormat.fromHexDigitsToLong(text, 9, 25),
-                HexFormat.fromHexDigitsToLong(text, 26, 42));
+                HexFormat.fromHexDigitsToLong(parts[0]),
+                HexFormat.fromHexDigitsToLong(parts[1]),
+                HexFormat.fromHexDigitsToLong(parts[2]));
     }
 
+    /** Returns 50 characters on a secured cluster, and otherwise 42. An id that an earlier release made keeps its text. */
     @Override
     public String toString() {
-        return HEX.toHexDigits(owner) + '-' + HEX.toHexDigits(origin) + '-' + HEX.toHexDigits(birth);
+        return HEX.toHexDigits(owner, owner >>> Integer.SIZE == 0 ? 8 : 16)
+                + '-'
+                + HEX.toHexDigits(origin)
+                + '-'
+                + HEX.toHexDigits(birth);
     }
 }

@@ -35,6 +35,11 @@ class SettingsTest {
     void transactionIdSurvivesBeingStoredAsText() {
         TransactionId id = new TransactionId(7, Long.MIN_VALUE + 5, 123_456);
         assertThat(TransactionId.parse(id.toString())).isEqualTo(id);
+        for (String owner : new String[] {"00000000", "71234567", "0000000171234567", "7123456789abcdef"}) {
+            String text = owner + "-f123456789abcdef-000000012a05f200";
+            assertThat(TransactionId.parse(text)).hasToString(text);
+            assertThat(TransactionId.parse(text).owner()).isEqualTo(Long.parseLong(owner, 16));
+        }
         assertThatThrownBy(() -> TransactionId.parse("42")).hasMessageContaining("not a transaction id");
     }
 }

@@ -43,7 +43,7 @@ public final class TransactionIds {
     private volatile @Nullable Moment heard;
 
     /** Called on the loop. */
-    public void onWelcome(int owner, RandomGenerator random, Moment now) {
+    public void onWelcome(long owner, RandomGenerator random, Moment now) {
         if (heard == null) {
             heard = now;
         }
@@ -164,7 +164,7 @@ public final class TransactionIds {
         }
     }
 
-    private synchronized void takeOrigin(int owner, RandomGenerator random) {
+    private synchronized void takeOrigin(long owner, RandomGenerator random) {
         origin = new Origin(owner, random.nextLong() | 1);
         remember(ownOrigins, origin.number, MAX_REMEMBERED);
     }
@@ -178,14 +178,14 @@ public final class TransactionIds {
     }
 
     private static final class Origin {
-        final int owner;
+        final long owner;
         final long number;
         volatile long heardThrough;
 
         /** Whether one of its outcomes is unknown. Only the loop uses it. */
         boolean isSpoilt;
 
-        Origin(int owner, long number) {
+        Origin(long owner, long number) {
             this.owner = owner;
             this.number = number;
         }

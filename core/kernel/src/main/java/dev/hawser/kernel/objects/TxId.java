@@ -3,6 +3,7 @@ package dev.hawser.kernel.objects;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The id of one call of {@code transact}, shared by all its attempts.
@@ -11,9 +12,9 @@ import java.nio.ByteBuffer;
  * @param origin a random number that the sender chose
  * @param birth a cluster time that the sender had heard of, raised so that it differs from the origin's other births
  */
-public record TxId(int owner, long origin, long birth) implements Comparable<TxId> {
-    /** The length of {@link #sortable}. */
-    public static final int SORTABLE_BYTES = 20;
+public record TxId(long owner, long origin, long birth) implements Comparable<TxId> {
+    /** The greatest length of {@link #sortable}. */
+    public static final int SORTABLE_BYTES = 3 * Long.BYTES;
 
     /** Births come from logged times, so an honest one is ahead of a group's time only by what separates two groups. */
     public static final long BIRTH_SLACK_MICROS = 60_000_000;
@@ -23,16 +24,18 @@ public record TxId(int owner, long origin, long birth) implements Comparable<TxI
     }
 
     public static TxId read(ByteReader in) {
-        return new TxId(in.readInt(), in.readLong(), in.readVarint());
+        return new TxId(in.readVarint(), in.readLong(), in.readVarint());
     }
 
-    /** Returns bytes that order as ids do, for use in keys. */
+    /**
+     * Returns bytes for use in keys, which order by birth and origin. An owner that fits takes four bytes, as replaying an old log must
+     * give the keys that it gave at first.
+     */
     public byte[] sortable() {
-        return ByteBuffer.allocate(SORTABLE_BYTES)
-                .putLong(birth)
-                .putLong(origin)
-                .putInt(owner)
-                .array();
+        ByteBuffer bytes = ByteBuffer.allocate(SORTABLE_BYTES).putLong(birth).putLong(origin);
+        return owner > Integer.MAX_VALUE
+                ? bytes.putLong(owner).array()
+                : Arrays.copyOf(bytes.putInt((int) owner).array(), bytes.position());
     }
 
     @Override
@@ -40,9 +43,7 @@ public record TxId(int owner, long origin, long birth) implements Comparable<TxI
         if (birth != other.birth) {
             return Long.compare(birth, other.birth);
         }
-        return origin != other.origin
-                ? Long.compareUnsigned(origin, other.origin)
-                : Integer.compare(owner, other.owner);
+        return origin != other.origin ? Long.compareUnsigned(origin, other.origin) : Long.compare(owner, other.owner);
     }
 
     @Override

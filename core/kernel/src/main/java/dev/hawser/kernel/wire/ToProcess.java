@@ -21,8 +21,8 @@ public sealed interface ToProcess extends Message {
      * @param gateways the addresses of the cluster's gateways
      * @param commitLimit as in {@link CommitLimit}
      */
-    record Welcome(long cluster, int owner, long time, List<String> gateways, int commitLimit) implements ToProcess {
-        public Welcome(long cluster, int owner, long time, List<String> gateways) {
+    record Welcome(long cluster, long owner, long time, List<String> gateways, int commitLimit) implements ToProcess {
+        public Welcome(long cluster, long owner, long time, List<String> gateways) {
             this(cluster, owner, time, gateways, Attempt.MAX_BYTES);
         }
 
@@ -403,7 +403,7 @@ public sealed interface ToProcess extends Message {
             case 1 ->
                 new Welcome(
                         in.readLong(),
-                        in.readInt(),
+                        in.readVarint(),
                         in.readVarint(),
                         in.readList(ByteReader::readString),
                         in.readInt());

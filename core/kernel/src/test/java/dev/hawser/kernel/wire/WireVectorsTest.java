@@ -156,7 +156,7 @@ class WireVectorsTest {
         Slice entries = Slice.of(entry.writeBytes(changes.toArray()).toArray());
 
         Map<String, Message> messages = new LinkedHashMap<>();
-        messages.put("welcome", new ToProcess.Welcome(-42, 3, TIME, List.of("127.0.0.1:7400")));
+        messages.put("welcome", new ToProcess.Welcome(-42, 0x7123_4567_89ab_cdefL, TIME, List.of("127.0.0.1:7400")));
         messages.put("bookmarks", new ToProcess.Bookmarks(BOOKMARKS));
         messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
         messages.put("moved", new ToProcess.Moved(300, 2));

@@ -15,15 +15,18 @@ public record Secret(long high, long low) {
 
     private static final String ALGORITHM = "HmacSHA256";
 
-    /** Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's. */
-    public int ownerOf(String subject) {
+    /**
+     * Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's, and it has 63 bits, so
+     * that chance gives two of 10,000 subjects the same in one of 180 billion clusters.
+     */
+    public long ownerOf(String subject) {
         byte[] key =
                 ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(key, ALGORITHM));
             return ByteBuffer.wrap(mac.doFinal(subject.getBytes(StandardCharsets.UTF_8)))
-                            .getInt()
+                            .getLong()
                     >>> 1;
         } catch (GeneralSecurityException impossible) {
             throw new AssertionError("every JVM has " + ALGORITHM, impossible);

@@ -16,11 +16,14 @@ import dev.hawser.kernel.wire.ToProcess.Failed;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.kernel.wire.ToProcess.Resolved;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ToGroup;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AccessTest {
@@ -129,6 +132,34 @@ class AccessTest {
     }
 
     @Test
+    void subjectsWhoseNumbersBeginAlikeCannotFenceEachOthersIdsButResolveThoseOfTheLastRelease() {
+        var secret = new Secret(1, 2);
+        Map<Long, Long> ownersByBeginning = new HashMap<>();
+        long owner = 0;
+        Long twin = null;
+        for (int subject = 0; twin == null; subject++) {
+            owner = secret.ownerOf("crane " + subject);
+            twin = ownersByBeginning.put(owner >>> 32, owner);
+        }
+        ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD));
+
+        crane.say(new ToGateway.Resolve(1, scene.newId(twin)), new ToGateway.Adopt(2, scene.newId(twin), 9));
+        scene.runMillis(5);
+        assertThat(crane.take(Failed.class))
+                .extracting(failed -> failed.problem().code())
+                .containsExactly(Code.FORBIDDEN, Code.FORBIDDEN);
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+
+        TxId own = scene.newId(owner);
+        TxId stored = scene.newId(owner >>> 32);
+        crane.say(new ToGateway.Resolve(3, own), new ToGateway.Resolve(4, stored));
+        scene.runMillis(5);
+        assertThat(scene.first.take(ToGroup.Fence.class))
+                .extracting(fence -> fence.question().id())
+                .containsExactly(own, stored);
+    }
+
+    @Test
     void anIdFromBeforeARestoreHasExpiredWhateverItsOwner() {
         TxId old = scene.newId(CLERK + 1);
         scene.catalog.startTime = old.birth() + 1;
@@ -226,7 +257,7 @@ class AccessTest {
         return shortcut;
     }
 
-    private String token(int owner, Grant... grants) {
+    private String token(long owner, Grant... grants) {
         String token = "token " + scene.identities.size();
         scene.identities.put(token, new Identity("user " + owner, owner, Micros.ofSeconds(5), List.of(grants)));
         return token;

@@ -295,7 +295,7 @@ class LimitsTest {
                 .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
         assertThat(roomy.first.take(Validate.class))
                 .extracting(validate -> validate.attempt().id().owner())
-                .containsExactly(1, 1, 1, 1, 1, 2);
+                .containsExactly(1L, 1L, 1L, 1L, 1L, 2L);
     }
 
     @Test

@@ -128,7 +128,7 @@ final class Scene implements Mesh {
         return report.join();
     }
 
-    TxId newId(int owner) {
+    TxId newId(long owner) {
         return new TxId(owner, 7, ++births);
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.access;
 
+import dev.hawser.kernel.objects.TxId;
 import java.util.List;
 
 /**
@@ -10,7 +11,7 @@ import java.util.List;
  *     of one name
  * @param validForMicros how long the token lasts from the moment of the check, or {@link #FOREVER}
  */
-public record Identity(String name, int owner, long validForMicros, List<Grant> grants) {
+public record Identity(String name, long owner, long validForMicros, List<Grant> grants) {
     public static final long FOREVER = Long.MAX_VALUE;
 
     /** Everybody's identity in a cluster without access control. */
@@ -19,6 +20,14 @@ public record Identity(String name, int owner, long validForMicros, List<Grant> 
 
     public Identity {
         grants = List.copyOf(grants);
+    }
+
+    /**
+     * Tells whether the id is this identity's to use and to resolve. Release 0.3.0 gave it only the first 31 bits of its number, and
+     * applications may have stored ids with those. No id is made so any more, so identities that share them can harm no new one.
+     */
+    public boolean owns(TxId id) {
+        return id.owner() == owner || (id.owner() != 0 && id.owner() == owner >>> Integer.SIZE);
     }
 
     public boolean may(Right right, String share) {

@@ -37,7 +37,7 @@ final class AttemptCheck {
         }
         long highestTime = Math.max(attempt.id().birth(), Math.max(attempt.snapshot(), attempt.heardThrough()));
         ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
-        if (attempt.id().owner() != caller.identity().owner()) {
+        if (!caller.identity().owns(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         }
         for (Part part : attempt.parts()) {

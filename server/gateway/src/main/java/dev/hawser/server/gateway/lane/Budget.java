@@ -15,7 +15,7 @@ public final class Budget {
     private final int maxCountPerSession;
     private final MemoryBudget memory;
 
-    private final Map<Integer, Integer> countByOwner = new HashMap<>();
+    private final Map<Long, Integer> countByOwner = new HashMap<>();
     private int count;
 
     public Budget(int maxCount, int maxCountPerSession, MemoryBudget memory) {
@@ -30,7 +30,7 @@ public final class Budget {
 
     /** One session's part of the budget. */
     public final class Account {
-        private final Integer owner;
+        private final Long owner;
         private final boolean admin;
         private int ownCount;
 

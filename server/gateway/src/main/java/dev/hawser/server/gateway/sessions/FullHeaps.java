@@ -69,7 +69,7 @@ final class FullHeaps {
      * the identity's writes are refused anyway, and nobody may do it to another.
      */
     boolean allowsWideFence(Identity identity, TxId id) {
-        return id.owner() == identity.owner()
+        return identity.owns(id)
                 && identity.mayWriteSomewhere()
                 && heap.clusterLevel().isAtLeast(Heap.Level.EXHAUSTED);
     }

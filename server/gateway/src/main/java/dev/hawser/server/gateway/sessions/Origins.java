@@ -38,7 +38,7 @@ final class Origins {
         this.loop = loop;
     }
 
-    OfSession newSession(int owner) {
+    OfSession newSession(long owner) {
         return new OfSession(owner);
     }
 
@@ -59,7 +59,7 @@ final class Origins {
         private final long gapMicros;
 
         /** By owner, when its whole burst is available again. */
-        private final Map<Integer, Long> restedAtMicros = new HashMap<>();
+        private final Map<Long, Long> restedAtMicros = new HashMap<>();
 
         Ration(int burst, long gapMicros) {
             this.burst = burst;
@@ -71,7 +71,7 @@ final class Origins {
             restedAtMicros.values().removeIf(rested -> rested <= nowMicros);
         }
 
-        boolean tryTake(int owner, int count) {
+        boolean tryTake(long owner, int count) {
             long nowMicros = loop.nowMicros();
             long rested = Math.max(nowMicros, restedAtMicros.getOrDefault(owner, nowMicros)) + count * gapMicros;
             if (rested - nowMicros > burst * gapMicros) {
@@ -84,11 +84,11 @@ final class Origins {
 
     /** The origins that one session has used. */
     final class OfSession {
-        private final int owner;
+        private final long owner;
         private final Set<Long> known = new LinkedHashSet<>();
         private long freeAtMicros = loop.nowMicros() + FREE_GAP_MICROS;
 
-        private OfSession(int owner) {
+        private OfSession(long owner) {
             this.owner = owner;
         }
 

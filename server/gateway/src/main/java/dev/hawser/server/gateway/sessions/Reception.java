@@ -27,7 +27,7 @@ public final class Reception {
     private final Hub hub;
     private final Catalog catalog;
     private final AtomicInteger sessions = new AtomicInteger();
-    private final Map<Integer, Integer> sessionsByOwner = new HashMap<>();
+    private final Map<Long, Integer> sessionsByOwner = new HashMap<>();
     private final AtomicInteger pauses = new AtomicInteger();
     private int identified;
     private volatile boolean draining;

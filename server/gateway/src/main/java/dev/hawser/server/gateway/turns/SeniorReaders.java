@@ -20,17 +20,17 @@ public final class SeniorReaders {
     /** How long after its turn a session keeps its place. That is enough to lose, to rest and to ask again. */
     private static final long PLACE_KEPT_MICROS = Micros.ofSeconds(3);
 
-    private final Map<Integer, Ration> rations = new HashMap<>();
+    private final Map<Long, Ration> rations = new HashMap<>();
 
     /** One turn's leave to have an old rank, which it may or may not get. It belongs to the turn's thread. */
     final class Pass {
-        private final int owner;
+        private final long owner;
         private final TurnTaker session;
         private boolean isTaken;
         private boolean standsInLine;
         private long takenAtMicros;
 
-        Pass(int owner, TurnTaker session) {
+        Pass(long owner, TurnTaker session) {
             this.owner = owner;
             this.session = session;
         }

@@ -80,7 +80,7 @@ public final class Turns {
                 .map(claim -> taker.caller.share(claim.share()))
                 .anyMatch(share -> share != null && !share.writable());
         long limitMicros = limitFor(ask, asReader);
-        if (ask.id().owner() != taker.caller.identity().owner()
+        if (!taker.caller.identity().owns(ask.id())
                 || ask.longMicros() > limitMicros
                 || !queue(taker, ask, bytes, rank, asReader)) {
             taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank, limitMicros));
@@ -123,7 +123,7 @@ public final class Turns {
         long leaseMicros = Math.min(ask.leaseMicros(), limitMicros);
         long untilMicros = routes.loop().nowMicros() + Math.min(ask.patienceMicros(), MAX_PATIENCE_MICROS);
         String label = ask.label().substring(0, Math.min(ask.label().length(), MAX_LABEL_CHARS));
-        SeniorReaders.Pass pass = seniorReaders.new Pass(ask.id().owner(), taker);
+        SeniorReaders.Pass pass = seniorReaders.new Pass(taker.caller.identity().owner(), taker);
         long firstRank;
         BooleanSupplier mayDraw;
         if (asReader) {

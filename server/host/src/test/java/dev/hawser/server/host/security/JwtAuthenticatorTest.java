@@ -81,7 +81,7 @@ class JwtAuthenticatorTest {
     @Test
     void anOwnerCannotBeWorkedOutFromTheSubjectAlone() throws Exception {
         String token = sign(claims(), key);
-        int owner = ((Identity) check(token)).owner();
+        long owner = ((Identity) check(token)).owner();
 
         secret = new Secret(1, 3);
         assertThat(((Identity) check(token)).owner()).isNotEqualTo(owner);

@@ -31,7 +31,7 @@ public final class Ledger {
     private static final int BYTES_PER_WIDE_FENCE = 80;
 
     private final Map<Origin, OriginLog> logs = new HashMap<>();
-    private final Map<Integer, Long> fencedThroughByOwner = new TreeMap<>();
+    private final Map<Long, Long> fencedThroughByOwner = new TreeMap<>();
     private long fencedThrough;
     private long floor;
     private long longFloor;
@@ -152,7 +152,7 @@ public final class Ledger {
         }
     }
 
-    public void recordWideFence(int owner, long birth) {
+    public void recordWideFence(long owner, long birth) {
         fencedThrough = Math.max(fencedThrough, birth);
         if (birth >= floor) {
             fencedThroughByOwner.merge(owner, birth, Math::max);
@@ -201,7 +201,7 @@ public final class Ledger {
                 .writeVarint(longFloor)
                 .writeVarint(fencedThrough)
                 .toArray();
-        List<Map.Entry<Integer, Long>> wideFences = List.copyOf(new TreeMap<>(fencedThroughByOwner).entrySet());
+        List<Map.Entry<Long, Long>> wideFences = List.copyOf(new TreeMap<>(fencedThroughByOwner).entrySet());
         return new Iterator<>() {
             private boolean started;
 
@@ -215,7 +215,7 @@ public final class Ledger {
                 var out = new ByteWriter().writeRaw(floors);
                 out.writeList(
                         started ? List.of() : wideFences,
-                        (Map.Entry<Integer, Long> fence, ByteWriter to) ->
+                        (Map.Entry<Long, Long> fence, ByteWriter to) ->
                                 to.writeVarint(fence.getKey()).writeVarint(fence.getValue()));
                 started = true;
                 int headerBytes = out.size();
@@ -233,7 +233,7 @@ public final class Ledger {
         longFloor = chunk.readVarint();
         fencedThrough = chunk.readVarint();
         for (int fences = chunk.readInt(); fences > 0; fences--) {
-            fencedThroughByOwner.put(chunk.readInt(), chunk.readVarint());
+            fencedThroughByOwner.put(chunk.readVarint(), chunk.readVarint());
         }
         while (chunk.hasMore()) {
             OriginLog.Piece piece = OriginLog.Piece.read(chunk);

@@ -3,7 +3,7 @@ package dev.hawser.server.store.ledger;
 import dev.hawser.kernel.objects.TxId;
 
 /** The part of an id that one process's transactions share. */
-record Origin(int owner, long number) {
+record Origin(long owner, long number) {
     static Origin of(TxId id) {
         return new Origin(id.owner(), id.origin());
     }

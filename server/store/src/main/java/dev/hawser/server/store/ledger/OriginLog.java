@@ -208,7 +208,7 @@ final class OriginLog {
         }
 
         static Piece read(ByteReader in) {
-            var origin = new Origin(in.readInt(), in.readLong());
+            var origin = new Origin(in.readVarint(), in.readLong());
             return new Piece(origin, in.readVarint(), in.readVarint(), in.readBoolean(), in.readList(Block::read));
         }
     }

@@ -93,7 +93,7 @@ public sealed interface Command {
     }
 
     /** Lets no further attempt pass of any id that the owner had by that birth. */
-    record WideFence(int owner, long birth) implements Command {
+    record WideFence(long owner, long birth) implements Command {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(71).writeVarint(owner).writeVarint(birth);
@@ -275,7 +275,7 @@ public sealed interface Command {
             case 21 -> new NoteDeletion(in.readVarint());
             case 40 -> new BeginEra(in.readLong(), in.readInt());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
-            case 71 -> new WideFence(in.readInt(), in.readVarint());
+            case 71 -> new WideFence(in.readVarint(), in.readVarint());
             case 72 -> new ExpectGroups(in.readInt());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };

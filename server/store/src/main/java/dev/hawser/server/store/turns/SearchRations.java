@@ -29,7 +29,7 @@ final class SearchRations {
     private static final int FEW_CLAIMS = 16;
 
     private final LongSupplier clockMicros;
-    private final Map<Integer, Ration> byOwner = new HashMap<>();
+    private final Map<Long, Ration> byOwner = new HashMap<>();
     private long rationedSteps;
 
     SearchRations(LongSupplier clockMicros) {
@@ -37,7 +37,7 @@ final class SearchRations {
     }
 
     /** Begins to look up the claims of one ticket or attempt. */
-    Search begin(int owner) {
+    Search begin(long owner) {
         return new Search(owner);
     }
 
@@ -64,12 +64,12 @@ final class SearchRations {
 
     /** The steps of one search. */
     final class Search implements ClaimTable.Allowance {
-        private final int owner;
+        private final long owner;
         private int freeSteps = FREE_STEPS;
         private @Nullable Ration ration;
         private boolean brokeOff;
 
-        private Search(int owner) {
+        private Search(long owner) {
             this.owner = owner;
         }
 

@@ -165,6 +165,25 @@ class LedgerTest {
     }
 
     @Test
+    void ownersThatDifferInAnyBitKeepTheirFencesApartAlsoAfterACheckpoint() {
+        long owner = 0x7123_4567_89ab_cdefL;
+        ledger.recordWideFence(owner, 50);
+        ledger.recordFence(new TxId(owner, 7, 60));
+        var restored = new Ledger();
+        ledger.chunks(1).forEachRemaining(chunk -> restored.load(new ByteReader(chunk)));
+
+        for (long birth : List.of(50L, 60L)) {
+            var id = new TxId(owner, 7, birth);
+            assertThat(restored.voteOn(new AttemptId(id, 1))).isEqualTo(new Vote.No(Denial.of(Denial.Reason.FENCED)));
+            for (int bit = 0; bit < 63; bit++) {
+                var other = new TxId(owner ^ (1L << bit), 7, birth);
+                assertThat(restored.voteOn(new AttemptId(other, 1))).isNull();
+                assertThat(other.sortable()).isNotEqualTo(id.sortable());
+            }
+        }
+    }
+
+    @Test
     void aWideFenceShutsItsOwnersOlderIdsAlsoAfterACheckpointAndLeavesTheirCommits() {
         commit(10, 20, 0);
         ledger.recordWideFence(0, 50);
