@@ -25,25 +25,23 @@ public interface SharedMap<K, V> extends SharedCollection {
     boolean containsKey(ReadContext context, K key);
 
     /**
-     * Sets the value. Another version of the record may have stored fields that this one lacks, and one rule says where
-     * those go.
+     * Sets the value. Another version of the record may have stored fields that this one lacks, and those are never lost or given to
+     * another record.
      *
      * <ul>
-     *   <li>A record that was <b>read</b>, from anywhere and at any time, brings its own, and replaces what is there.
-     *   <li>A record that the application <b>built</b> is an edit of what is there, whose other fields are kept.
+     *   <li>A record that was <b>read</b>, from anywhere and at any time, brings its own. So does a copy by {@link Records#with}.
+     *   <li>A record that the application <b>built</b> takes those of the record with its {@link Identity} that the transaction has read,
+     *       replaced or deleted.
      * </ul>
      *
      * The same holds for each record inside the value. If the transaction has read the key, only the fields that differ are
-     * sent. Otherwise the write is blind, unless a field could keep a part of what is stored, as a nested record that was built can.
+     * sent. Otherwise the write is blind, unless the value is of a sealed type or holds a nested record that was built.
      *
-     * @throws MappingException if this would merge the record into an object of an unrelated type, or might strip an element of a nested list or set
+     * @throws MappingException if a built record may be a copy of one with unknown fields, and no identity settles that
      */
     void put(Transaction tx, K key, V value);
 
-    /**
-     * Sets the value, and keeps nothing of the object that is there. Use this when a newly built record stands for another
-     * thing than the one under the key. Blind.
-     */
+    /** Sets the value, and keeps nothing of the object that is there. The records in it that the application built count as new. Blind. */
     void overwrite(Transaction tx, K key, V value);
 
     /** Removes the value, if there is one. Blind. */

@@ -1,3 +1,5 @@
 package example.yard;
 
-public record Container(String number, int weightKg) {}
+import dev.hawser.Identity;
+
+public record Container(@Identity String number, int weightKg) {}

@@ -1,6 +1,9 @@
 package dev.hawser.kotlin
 
+import dev.hawser.DroppedFields
+import dev.hawser.Identity
 import dev.hawser.MappingException
+import dev.hawser.Records
 import dev.hawser.Update
 import dev.hawser.testkit.TestCluster
 import java.io.File
@@ -15,6 +18,16 @@ import org.junit.jupiter.api.TestInstance
 data class Box(val number: String, val owner: String = "Harborline", val note: String? = "not inspected")
 
 private data class OldBox(val number: String)
+
+private data class KnownBox(@Identity val number: String, val note: String?)
+
+@DroppedFields("owner", "note") private data class LaterBox(val number: String)
+
+private enum class Owner { UNKNOWN }
+
+private data class Owned(val owner: Owner, val note: String?)
+
+private data class Reassigned(var owner: Owner)
 
 private sealed interface Job {
     data class Lift(val boxes: List<Box>, var next: Map<String, Job> = emptyMap()) : Job
@@ -59,6 +72,31 @@ class KotlinTest {
         hawser.run { tx -> older.put(tx, "b", older.require(tx, "a")) }
 
         assertThat(newer.get(hawser.snapshot(), "b")).isEqualTo(Box("MSKU1", "Acme"))
+    }
+
+    @Test
+    fun `a copy keeps unknown fields by its identity, and is refused without one`() {
+        val newer = share.map("copies", Box::class.java)
+        val (known, older) = share.map("copies", KnownBox::class.java) to share.map("copies", OldBox::class.java)
+        hawser.run { tx -> newer.put(tx, "a", Box("MSKU1", "Acme")) }
+
+        assertThatThrownBy { hawser.run { tx -> older.put(tx, "b", older.require(tx, "a").copy()) } }.hasMessageContaining("@Identity")
+        hawser.run { tx -> known.put(tx, "b", known.require(tx, "a").copy(note = "dented")) }
+        hawser.run { tx -> share.map("copies", LaterBox::class.java).put(tx, "a", LaterBox("MSKU2")) }
+
+        assertThat(newer.values(hawser.snapshot())).containsExactly(Box("MSKU2"), Box("MSKU1", "Acme", "dented"))
+    }
+
+    @Test
+    fun `an unknown constant travels in a val, but not in a var, which may have been given another`() {
+        val newer = share.map("owners", Box::class.java)
+        val (fixed, mutable) = share.map("owners", Owned::class.java) to share.map("owners", Reassigned::class.java)
+        hawser.run { tx -> newer.put(tx, "a", Box("MSKU1", "Acme")) }
+
+        hawser.run { tx -> fixed.put(tx, "b", Records.with(fixed.require(tx, "a"), "note", "dented")) }
+        assertThatThrownBy { hawser.run { tx -> mutable.put(tx, "b", mutable.require(tx, "a")) } }.hasMessageContaining("Owner.UNKNOWN")
+
+        assertThat(newer.get(hawser.snapshot(), "b")).isEqualTo(Box("MSKU1", "Acme", "dented"))
     }
 
     @Test

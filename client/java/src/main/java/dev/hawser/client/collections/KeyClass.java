@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.MappingException;
+import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.values.CollectionKey;
@@ -121,7 +122,10 @@ final class KeyClass<K> {
             Map<String, Object> byName = new HashMap<>();
             Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
             return text(
-                    key -> ((Enum<?>) key).name(),
+                    key -> {
+                        ObjectMapper.requireWhole(key);
+                        return ((Enum<?>) key).name();
+                    },
                     name -> Objects.requireNonNull(byName.get(name), "This version lacks that constant."));
         }
         Shape shape = enclosing.contains(type) ? null : Shape.of(type);
@@ -184,6 +188,7 @@ final class KeyClass<K> {
     private record Tuple(Shape shape, List<Splitter> components) implements Splitter {
         @Override
         public void split(Object key, List<Object> parts) {
+            ObjectMapper.requireWhole(key);
             for (int i = 0; i < components.size(); i++) {
                 Shape.Property property = shape.properties().get(i);
                 Object component = Objects.requireNonNull(

@@ -13,7 +13,6 @@ import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
@@ -61,7 +60,7 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
 
     @Override
     public void remove(Transaction tx, String id) {
-        writer(tx).write(new Change.Delete(keys.keyOf(id)));
+        mapper.delete(writer(tx), keys.keyOf(id));
         writer(tx).write(new Write.Unplace(keys.prefix(), element(id)));
     }
 

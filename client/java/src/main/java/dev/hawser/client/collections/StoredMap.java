@@ -68,7 +68,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public void delete(Transaction tx, K key) {
-        writer(tx).write(new Change.Delete(store(key)));
+        mapper.delete(writer(tx), store(key));
     }
 
     @Override
@@ -88,7 +88,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
             return true;
         }
         other.requireVacant(tx, arrival, "delete");
-        delete(tx, key);
+        writer(tx).write(new Change.Delete(store(key)));
         other.writer(tx).write(new Change.Put(arrival, object));
         return true;
     }
@@ -104,7 +104,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
             reader.scan(new KeyRange(start, end), (key, object) -> {
-                entries.put(keyAt(key), valueAt(key, object));
+                entries.put(keyAt(key), mapper.read(reader, key, object));
                 return entries.size() < limit;
             });
         }
@@ -118,7 +118,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<V> values(ReadContext context) {
-        return collect(context, keys.range(), this::valueAt);
+        ShareReader reader = reader(context);
+        return collect(context, keys.range(), (key, object) -> mapper.read(reader, key, object));
     }
 
     @Override

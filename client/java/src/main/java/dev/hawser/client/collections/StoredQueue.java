@@ -5,6 +5,7 @@ import dev.hawser.SharedQueue;
 import dev.hawser.Transaction;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -25,13 +26,13 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
 
     @Override
     public void append(Transaction tx, V value) {
-        writer(tx).write(new Write.Append(keys.prefix(), mapper.encode(value)));
+        writer(tx).write(new Write.Append(keys.prefix(), mapper.encode(writer(tx), value)));
     }
 
     @Override
     public @Nullable V peek(ReadContext context) {
         Map.Entry<Key, byte[]> head = head(context);
-        return head == null ? null : mapper.decode(share(), head.getKey(), head.getValue());
+        return head == null ? null : mapper.read(reader(context), head.getKey(), head.getValue());
     }
 
     @Override
@@ -40,7 +41,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
         if (head == null) {
             return null;
         }
-        V value = mapper.decode(share(), head.getKey(), head.getValue());
+        V value = mapper.read(reader(tx), head.getKey(), head.getValue());
         writer(tx).write(new Change.Delete(head.getKey()));
         return value;
     }
@@ -49,14 +50,15 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
     public boolean discard(Transaction tx) {
         Map.Entry<Key, byte[]> head = head(tx);
         if (head != null) {
-            writer(tx).write(new Change.Delete(head.getKey()));
+            mapper.delete(writer(tx), head.getKey());
         }
         return head != null;
     }
 
     @Override
     public List<V> values(ReadContext context) {
-        return collect(context, keys.range(), (key, object) -> mapper.decode(share(), key, object));
+        ShareReader reader = reader(context);
+        return collect(context, keys.range(), (key, object) -> mapper.read(reader, key, object));
     }
 
     @Override

@@ -1,24 +1,20 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
-import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping of one Java type. Immutable once built. */
 interface Codec {
     /** Encodes a value that is not null. A value of the wrong type causes a {@link ClassCastException}. */
-    byte[] encode(Object value);
+    byte[] encode(Object value, Encoding encoding);
 
     /** Decodes a value that is not the encoded null. */
-    @Nullable
     Object decode(Slice value);
 
     /** Returns what a stored null is read as. */
@@ -49,77 +45,38 @@ interface Codec {
         return true;
     }
 
-    /**
-     * Tells the visitor of the fields of each record in the stored value, of each enum constant, and of each null in the place of one.
-     * It goes to any depth, but leaves out the elements and entries that are hidden.
-     */
-    default void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {}
-
-    /** Returns false for an enum constant that this version lacks. */
-    default boolean knows(Slice value) {
-        return true;
+    /** Tests the scalars, constants and records in a stored value, each with its codec. It enters collections, but no records. */
+    default boolean anyLeaf(Slice stored, BiPredicate<Codec, Slice> test) {
+        return test.test(this, stored);
     }
 
-    /**
-     * Returns whether the value, as an edit, would keep a part of some stored value. What is written then depends on what is stored,
-     * also if the snapshot shows nothing to keep.
-     */
-    default boolean mayKeep(@Nullable Object value) {
-        return false;
+    default boolean anyLeafIn(List<Slice> stored, BiPredicate<Codec, Slice> test) {
+        return stored.stream().anyMatch(part -> anyLeaf(part, test));
     }
 
-    /** Returns whether the value may be a changed copy of the stored one, without its hidden parts. */
-    default boolean mayBeRebuiltFrom(@Nullable Object value, Slice stored) {
-        return mayKeep(value);
+    /** Returns whether a leaf that has this kind of codec hides anything. */
+    default boolean hidesIn(Class<? extends Codec> kind, Slice stored) {
+        return anyLeaf(stored, (leaf, part) -> kind.isInstance(leaf) && leaf.hides(part));
     }
 
-    /** Encodes a value together with the hidden parts of a stored one, which {@link #hides} some. */
-    default byte[] encodeKeeping(@Nullable Object value, Slice stored) {
-        return encodeNullable(value);
+    default byte[] encodeNullable(@Nullable Object value, Encoding encoding) {
+        return value == null ? Values.NULL : encode(value, encoding);
     }
 
+    /** Encodes a value that will only be compared, and never stored. */
     default byte[] encodeNullable(@Nullable Object value) {
-        return value == null ? Values.NULL : encode(value);
+        return encodeNullable(value, Encoding.toCompare());
     }
 
-    default List<byte[]> encodeEach(Collection<?> values) {
+    default List<byte[]> encodeEach(Collection<?> values, Encoding encoding) {
         List<byte[]> encoded = new ArrayList<>(values.size());
         for (Object value : values) {
-            encoded.add(encodeNullable(value));
+            encoded.add(encodeNullable(value, encoding));
         }
         return encoded;
     }
 
     default @Nullable Object decodeNullable(Slice value) {
         return Tag.NULL.marks(value) ? whenNull() : decode(value);
-    }
-
-    /** Encodes a value as an edit of the stored one, if there is one. */
-    default byte[] encodeOver(@Nullable Object value, @Nullable Slice stored) {
-        try {
-            return stored != null && hides(stored) ? encodeKeeping(value, stored) : encodeNullable(value);
-        } catch (MalformedException | MappingException failure) {
-            if (stored == null || canRead(stored)) {
-                throw failure;
-            }
-            // Writing over a value that cannot be read is the only way to repair it.
-            return encodeNullable(value);
-        }
-    }
-
-    /** Returns whether the value is just what the stored one is read as. Its {@code equals} may say so of a changed record too. */
-    @SuppressWarnings("ReferenceEquality") // A plain Kotlin object cannot always be encoded.
-    default boolean isReadFrom(@Nullable Object value, Slice stored) {
-        Object read = decodeNullable(stored);
-        return value == read || Arrays.equals(encodeOver(value, stored), encodeOver(read, stored));
-    }
-
-    private boolean canRead(Slice stored) {
-        try {
-            decodeNullable(stored);
-            return true;
-        } catch (MalformedException | MappingException unreadable) {
-            return false;
-        }
     }
 }

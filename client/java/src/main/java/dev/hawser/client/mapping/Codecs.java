@@ -22,10 +22,21 @@ final class Codecs {
     /** The records and sealed types met so far, so that one which holds its own type ends the recursion. */
     private final Map<Class<?>, FieldsCodec> records = new HashMap<>();
 
+    private boolean metIdentity;
+
     private Codecs() {}
 
-    static Codec of(Class<?> type) {
-        return new Codecs().build(type, "the collection's value");
+    /**
+     * The mapping of a class.
+     *
+     * @param hasIdentities whether some record in it declares an identity
+     */
+    record Tree(Codec root, boolean hasIdentities) {}
+
+    static Tree of(Class<?> type) {
+        var codecs = new Codecs();
+        Codec root = codecs.build(type, "the collection's value");
+        return new Tree(root, codecs.metIdentity);
     }
 
     private Codec build(Type type, String place) {
@@ -52,7 +63,7 @@ final class Codecs {
         }
         Shape shape = Shape.of(type);
         if (shape != null) {
-            RecordCodec codec = new RecordCodec(shape);
+            RecordCodec codec = newRecord(shape);
             records.put(type, codec);
             codec.mapComponents(this::build);
             return codec;
@@ -71,9 +82,14 @@ final class Codecs {
         if (shape == null) {
             throw unsupported(leaf, "a choice of " + sealed.getSimpleName(), "Make it a record.");
         }
-        RecordCodec codec = new RecordCodec(shape);
+        RecordCodec codec = newRecord(shape);
         codec.mapComponents(this::build);
         return codec;
+    }
+
+    private RecordCodec newRecord(Shape shape) {
+        metIdentity |= shape.properties().stream().anyMatch(Shape.Property::isIdentity);
+        return new RecordCodec(shape);
     }
 
     private static Stream<Class<?>> leavesOf(Class<?> type) {

@@ -1,11 +1,14 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.Fields;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +31,58 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
         return codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value));
     }
 
-    /** Returns the same for a value that edits a stored one. A stored null stays, as another version may have a default for the field. */
-    boolean omits(byte[] value, @Nullable Slice edited) {
-        return omits(value) && (edited == null || !Tag.NULL.marks(edited));
-    }
-
     /** Returns whether the stored field has something that is lost unless it is kept on purpose. */
     boolean hides(Slice stored) {
-        return codec.hides(stored) || (Tag.NULL.marks(stored) && omits(Values.NULL));
+        return codec.hides(stored) || isNullThatIsOmitted(stored);
+    }
+
+    /** Returns whether the stored field has numbers or a null whose exact form a copy of what is read would lack. */
+    boolean hidesForm(Slice stored) {
+        try {
+            return isNullThatIsOmitted(stored) || codec.hidesIn(ScalarCodec.class, stored);
+        } catch (MalformedException beyondThisType) {
+            return true;
+        }
+    }
+
+    /** Another version may have a default for the field, and so tell a null from a missing one. */
+    private boolean isNullThatIsOmitted(Slice stored) {
+        return Tag.NULL.marks(stored) && omits(Values.NULL);
+    }
+
+    /** Returns the value as the field is stored, which is empty if it is left out. */
+    byte[] encode(@Nullable Object value, Encoding encoding) {
+        byte[] encoded = codec.encodeNullable(value, encoding);
+        return omits(encoded) ? Fields.NONE : encoded;
+    }
+
+    /** Does the same for the successor of a stored field that {@link #hidesForm}, given what that is read as. */
+    byte[] encodeOver(@Nullable Object value, Encoding encoding, Slice stored, @Nullable Object asRead) {
+        byte[] encoded = encode(value, encoding);
+        if (isSame(value, asRead)) {
+            return Values.copy(stored);
+        }
+        boolean isCollection = Stream.of(Tag.LIST, Tag.SET, Tag.MAP).anyMatch(tag -> tag.marks(stored));
+        if (isCollection && encoded.length > 1) {
+            throw new MappingException(
+                    "The stored " + name() + " has numbers that this version reads without their last digits or "
+                            + "their scale, and a change would lose those. Declare them with the wider type, or use overwrite.");
+        }
+        return encoded;
+    }
+
+    boolean canRead(Slice stored) {
+        try {
+            codec.decodeNullable(stored);
+            return true;
+        } catch (MalformedException | MappingException unreadable) {
+            return false;
+        }
+    }
+
+    /** Compares by bytes, since a record's own {@code equals} may overlook a change. */
+    boolean isSame(@Nullable Object one, @Nullable Object other) {
+        return Arrays.equals(codec.encodeNullable(one), codec.encodeNullable(other));
     }
 
     /** Returns whether every object that this version writes has the field. */
@@ -49,20 +96,6 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
         byte[] encoded = codec.encodeNullable(value);
         return !(Tag.NULL.marks(Slice.of(encoded)) && codec.omitsNull())
                 && (property.hasDefault() || Arrays.equals(encoded, codec.encodeNullable(codec.whenMissing())));
-    }
-
-    /** Returns whether the value, as an edit of the stored field, is encoded otherwise than alone. */
-    boolean keepsPartOf(@Nullable Slice stored, @Nullable Object value) {
-        try {
-            if (stored == null || !hides(stored)) {
-                return false;
-            }
-        } catch (MalformedException damaged) {
-            // Writing over a value that cannot be read is the only way to repair it.
-            return false;
-        }
-        byte[] alone = codec.encodeNullable(value);
-        return omits(alone) != omits(alone, stored) || !Arrays.equals(codec.encodeOver(value, stored), alone);
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

@@ -8,24 +8,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Stores a constant by name, so that constants may be added and reordered. One that this version lacks is read as the
- * constant named {@code UNKNOWN} if there is one, and otherwise as null.
+ * Stores a constant by name, so that constants may be added and reordered. One that this version lacks is read as the constant named
+ * {@code UNKNOWN}, its stand-in.
+ *
+ * <p>A constant has no room to say what it was read from. So once the process has met one that it lacks, every {@code UNKNOWN} may be a
+ * stand-in, and none is written. Until then it is a constant like any other.
  */
 final class EnumCodec implements Codec {
     private static final String STAND_IN = "UNKNOWN";
 
-    /** The stored names that this process has read as an enum's stand-in, its own included. Two are enough to know that there are several. */
-    private static final ClassValue<Set<String>> READ_AS_STAND_IN = new ClassValue<>() {
+    private static final ClassValue<AtomicBoolean> MET_UNKNOWN = new ClassValue<>() {
         @Override
-        protected Set<String> computeValue(Class<?> type) {
-            return ConcurrentHashMap.newKeySet();
+        protected AtomicBoolean computeValue(Class<?> type) {
+            return new AtomicBoolean();
         }
     };
 
@@ -43,79 +41,53 @@ final class EnumCodec implements Codec {
     }
 
     @Override
-    public byte[] encode(Object value) {
-        return encodedByOrdinal.get(((Enum<?>) type.cast(value)).ordinal());
+    public byte[] encode(Object value, Encoding encoding) {
+        Enum<?> constant = (Enum<?>) type.cast(value);
+        if (encoding.isStored()) {
+            requireNoStandIn(constant);
+        }
+        return encodedByOrdinal.get(constant.ordinal());
     }
 
     @Override
-    public @Nullable Object decode(Slice value) {
+    public Object decode(Slice value) {
         String name = Values.toString(value);
         Object constant = byName.get(name);
-        if (constant != null && !name.equals(STAND_IN)) {
+        if (constant != null) {
             return constant;
         }
-        Set<String> met = READ_AS_STAND_IN.get(type);
-        if (met.size() < 2) {
-            met.add(name);
+        MET_UNKNOWN.get(type).set(true);
+        Object standIn = byName.get(STAND_IN);
+        if (standIn == null) {
+            throw new MappingException("It holds the constant " + name + ", which this version of "
+                    + type.getSimpleName() + " lacks. Give that a constant " + STAND_IN + " to stand for any other.");
         }
-        return standIn();
+        return standIn;
     }
 
-    /** Returns what a constant that this version lacks is read as. */
-    @Nullable
-    Object standIn() {
-        return byName.get(STAND_IN);
-    }
-
-    /** Demands that the stand-in which is to go over an unknown constant can only have been read from that constant. */
-    void requireStandsOnlyFor(Slice unknown) {
-        if (!READ_AS_STAND_IN.get(type).equals(Set.of(Values.toString(unknown)))) {
-            throw ambiguousStandIn();
-        }
-    }
-
-    /** A constant has no room to say what it was read from. So once the stand-in has stood for another, it may do so wherever it is. */
-    void requireNoStandIn(Object value) {
-        if (value.equals(standIn()) && !Set.of(STAND_IN).containsAll(READ_AS_STAND_IN.get(type))) {
-            throw ambiguousStandIn();
-        }
-    }
-
-    Class<?> type() {
-        return type;
-    }
-
-    private MappingException ambiguousStandIn() {
-        return new MappingException("This " + type.getSimpleName() + "." + STAND_IN
-                + " may stand for a constant that this version does not know, which would be lost. Move such a "
-                + "value with moveTo, do not write it back, or keep it inside a record. If you mean " + STAND_IN
-                + " itself, use overwrite.");
-    }
-
+    /** A stored {@code UNKNOWN} counts too once that is a stand-in, so that the record which holds it can still be written back. */
     @Override
     public boolean hides(Slice stored) {
-        return Tag.STRING.marks(stored) && !knows(stored);
+        if (!Tag.STRING.marks(stored)) {
+            return false;
+        }
+        String name = Values.toString(stored);
+        if (!byName.containsKey(name)) {
+            MET_UNKNOWN.get(type).set(true);
+            return true;
+        }
+        return isStandIn(type, name);
     }
 
-    @Override
-    public boolean knows(Slice value) {
-        return Tag.NULL.marks(value) || byName.containsKey(Values.toString(value));
-    }
-
-    @Override
-    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
-        if (Tag.STRING.marks(stored) || Tag.NULL.marks(stored)) {
-            visitor.accept(this, stored);
+    static void requireNoStandIn(Enum<?> constant) {
+        if (isStandIn(constant.getDeclaringClass(), constant.name())) {
+            throw new MappingException(constant.getDeclaringClass().getSimpleName() + "." + STAND_IN
+                    + " stands for constants that this version lacks, and cannot be stored. Leave it in the record that you read: "
+                    + "put that very record, change its other fields with update or Records.with, or use moveTo.");
         }
     }
 
-    @Override
-    public boolean mayKeep(@Nullable Object value) {
-        return Objects.equals(value, standIn());
-    }
-
-    @Override
-    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
-        return Objects.equals(value, decode(stored)) ? Values.copy(stored) : encodeNullable(value);
+    private static boolean isStandIn(Class<?> type, String name) {
+        return name.equals(STAND_IN) && MET_UNKNOWN.get(type).get();
     }
 }

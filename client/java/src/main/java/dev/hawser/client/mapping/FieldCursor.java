@@ -5,15 +5,23 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds fields in an object in one pass, when asked for them in stored order. */
 final class FieldCursor {
     private final ByteReader fields;
+    private final Set<String> dropped;
     private @Nullable Slice nextName;
     private boolean passedAny;
 
     FieldCursor(Slice fields) {
+        this(fields, Set.of());
+    }
+
+    /** Makes a cursor to which the fields with some names are invisible. */
+    FieldCursor(Slice fields, Set<String> dropped) {
+        this.dropped = dropped;
         this.fields = fields.reader();
         nextName = readName();
     }
@@ -73,6 +81,13 @@ final class FieldCursor {
     }
 
     private @Nullable Slice readName() {
-        return fields.hasMore() ? fields.readSlice() : null;
+        while (fields.hasMore()) {
+            Slice name = fields.readSlice();
+            if (dropped.isEmpty() || !dropped.contains(Values.text(name))) {
+                return name;
+            }
+            fields.readSlice();
+        }
+        return null;
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -80,7 +81,13 @@ final class KotlinShapes {
         Field field = type.getDeclaredField(name);
         MethodHandle accessor = lookup.unreflectGetter(field).asType(MethodType.genericMethodType(1));
         return new Shape.Property(
-                name, field.getGenericType(), accessor, parameter.getType().isMarkedNullable(), parameter.isOptional());
+                name,
+                field.getGenericType(),
+                accessor,
+                parameter.getType().isMarkedNullable(),
+                parameter.isOptional(),
+                parameter.getAnnotations().stream().anyMatch(Identity.class::isInstance),
+                !Modifier.isFinal(field.getModifiers()));
     }
 
     private static Object buildWithDefaults(KFunction<?> constructor, @Nullable Object[] arguments) throws Throwable {

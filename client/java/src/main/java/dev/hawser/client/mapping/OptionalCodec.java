@@ -2,19 +2,18 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiPredicate;
 
 /** Stores an optional as its content or null, so that a field may change between optional and nullable. */
 record OptionalCodec(Codec content) implements Codec {
     @Override
-    public byte[] encode(Object value) {
-        return content.encodeNullable(((Optional<?>) value).orElse(null));
+    public byte[] encode(Object value, Encoding encoding) {
+        return content.encodeNullable(((Optional<?>) value).orElse(null), encoding);
     }
 
     @Override
     public Object decode(Slice value) {
-        return Optional.ofNullable(content.decode(value));
+        return Optional.of(content.decode(value));
     }
 
     @Override
@@ -34,17 +33,7 @@ record OptionalCodec(Codec content) implements Codec {
     }
 
     @Override
-    public void forEachShown(Slice stored, BiConsumer<Codec, Slice> visitor) {
-        content.forEachShown(stored, visitor);
-    }
-
-    @Override
-    public boolean mayKeep(@Nullable Object value) {
-        return content.mayKeep(value == null ? null : ((Optional<?>) value).orElse(null));
-    }
-
-    @Override
-    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
-        return content.encodeKeeping(value == null ? null : ((Optional<?>) value).orElse(null), stored);
+    public boolean anyLeaf(Slice stored, BiPredicate<Codec, Slice> test) {
+        return content.anyLeaf(stored, test);
     }
 }

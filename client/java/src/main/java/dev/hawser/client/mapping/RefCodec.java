@@ -14,7 +14,7 @@ import java.util.List;
 /** Stores a reference as its target's share and key, and the share's generation unless that is 0. */
 record RefCodec(Class<?> target) implements Codec {
     @Override
-    public byte[] encode(Object value) {
+    public byte[] encode(Object value, Encoding encoding) {
         StoredRef<?> ref = (StoredRef<?>) value;
         List<byte[]> parts = new ArrayList<>(List.of(
                 ref.share().getBytes(StandardCharsets.UTF_8), ref.storedKey().bytes()));

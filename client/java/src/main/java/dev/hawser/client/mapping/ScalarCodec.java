@@ -23,7 +23,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +51,7 @@ record ScalarCodec(
     }
 
     @Override
-    public byte[] encode(Object value) {
+    public byte[] encode(Object value, Encoding encoding) {
         return encoder.apply(value);
     }
 
@@ -75,30 +74,9 @@ record ScalarCodec(
         return Tag.NULL.marks(stored) ? whenNull != null : isInexact != null && isInexact.test(stored);
     }
 
-    /** An update may give a narrower type than the field's, so the two numbers are compared by their bytes. */
-    @Override
-    public byte[] encodeKeeping(@Nullable Object value, Slice stored) {
-        byte[] fresh = encodeNullable(value);
-        return Arrays.equals(fresh, encodeNullable(decodeNullable(stored))) ? Values.copy(stored) : fresh;
-    }
-
     /** Returns a stored value with a zero for each number and null in it, so that it hides only what is more than their form. */
     static Slice withZeros(Slice value) {
         return withZerosFor(part -> isNumber(part) || Tag.NULL.marks(part), value);
-    }
-
-    /** Does that only for the doubles, of which a {@code float} hides digits. */
-    static Slice withZerosForDoubles(Slice value) {
-        return withZerosFor(Tag.FLOAT::marks, value);
-    }
-
-    /** Returns whether a stored value has a double with more digits than the nearest float is printed with. */
-    static boolean hasLongDoubles(Slice value) {
-        return !Values.same(value, withZerosFor(part -> Tag.FLOAT.marks(part) && isLong(Values.toDouble(part)), value));
-    }
-
-    private static boolean isLong(double number) {
-        return Double.parseDouble(Float.toString((float) number)) != number;
     }
 
     private static Slice withZerosFor(Predicate<Slice> isReplaced, Slice value) {

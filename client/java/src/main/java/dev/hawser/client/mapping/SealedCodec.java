@@ -48,7 +48,7 @@ final class SealedCodec implements FieldsCodec {
         }
         MethodHandle accessor =
                 MethodHandles.dropArguments(MethodHandles.constant(Object.class, name), 0, Object.class);
-        Shape.Property property = new Shape.Property(TYPE_FIELD, String.class, accessor, false, false);
+        Shape.Property property = new Shape.Property(TYPE_FIELD, String.class, accessor, false, false, false, false);
         codec.add(new Component(property, -1, Objects.requireNonNull(ScalarCodec.of(String.class))));
     }
 
@@ -75,6 +75,12 @@ final class SealedCodec implements FieldsCodec {
                         ? "It was not stored as a sealed type, since it has no field " + TYPE_FIELD + "."
                         : "It holds a " + name + ", and this version of " + type.getSimpleName() + " has only "
                                 + byName.keySet() + ". Give it a record " + STAND_IN + "() to stand for any other.");
+    }
+
+    @Override
+    public boolean hidesInFields(Slice fields) {
+        RecordCodec record = recordIn(fields);
+        return record != null && record.hidesInFields(fields);
     }
 
     private static @Nullable String nameIn(Slice fields) {

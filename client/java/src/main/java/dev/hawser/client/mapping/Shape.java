@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -28,8 +29,17 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
      * @param accessor a handle from object to object
      * @param nullable whether its declaration says that it may be null or empty
      * @param hasDefault whether the builder takes {@link #DEFAULT} for it
+     * @param isIdentity whether it is marked as an {@link Identity}
+     * @param isMutable whether it can be assigned after the instance was built
      */
-    public record Property(String name, Type type, MethodHandle accessor, boolean nullable, boolean hasDefault) {
+    public record Property(
+            String name,
+            Type type,
+            MethodHandle accessor,
+            boolean nullable,
+            boolean hasDefault,
+            boolean isIdentity,
+            boolean isMutable) {
         /** Returns the property's value in an instance. */
         public @Nullable Object in(Object instance) {
             try {
@@ -58,6 +68,17 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                     "The constructor of " + type.getName() + " rejected the stored values with " + e
                             + ". If a field is new, give it a default.",
                     e);
+        }
+    }
+
+    /** Builds an instance from the application's values, and so lets the constructor's own exception pass. */
+    Object construct(@Nullable Object[] arguments) {
+        try {
+            return builder.build(arguments);
+        } catch (RuntimeException | Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new MappingException("The constructor of " + type.getName() + " threw " + e, e);
         }
     }
 
@@ -119,7 +140,13 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
         for (RecordComponent component : type.getRecordComponents()) {
             MethodHandle accessor = lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1));
             properties.add(new Property(
-                    component.getName(), component.getGenericType(), accessor, isNullable(component), false));
+                    component.getName(),
+                    component.getGenericType(),
+                    accessor,
+                    isNullable(component),
+                    false,
+                    component.isAnnotationPresent(Identity.class),
+                    false));
             parameters.add(component.getType());
         }
         return new Shape(

@@ -8,7 +8,6 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.Change;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) i
 
     @Override
     public void delete(Transaction tx) {
-        Raw.writer(tx, target).write(new Change.Delete(storedKey));
+        ObjectMapper.of(type).delete(Raw.writer(tx, target), storedKey);
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShareWriter implements ShareReader {
     private final ShareCopy base;
     private final Consumer<Key> onDoubt;
+    private final RunScope run;
     private final ReadSet reads;
     private final List<Guard> guards = new ArrayList<>(0);
     private final Map<Key, Predicate<ShareCopy>> numberGuards = new LinkedHashMap<>(0);
@@ -48,10 +49,16 @@ public final class ShareWriter implements ShareReader {
 
     /** Starts on a copy. A read of a key that is in doubt is recorded and then passed to the handler, which must throw. */
     public ShareWriter(ShareCopy base, Consumer<Key> onDoubt) {
-        this(base, onDoubt, new ReadSet());
+        this(base, onDoubt, new RunScope());
     }
 
-    private ShareWriter(ShareCopy base, Consumer<Key> onDoubt, ReadSet reads) {
+    /** Does the same for one of the shares of a run. */
+    public ShareWriter(ShareCopy base, Consumer<Key> onDoubt, RunScope run) {
+        this(base, onDoubt, run, new ReadSet());
+    }
+
+    private ShareWriter(ShareCopy base, Consumer<Key> onDoubt, RunScope run, ReadSet reads) {
+        this.run = run;
         this.reads = reads;
         this.base = base;
         this.onDoubt = onDoubt;
@@ -85,6 +92,10 @@ public final class ShareWriter implements ShareReader {
     /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
     public byte @Nullable [] peek(Key key) {
         return writesUnnamedKeys || writesByKey.containsKey(key) ? previewed().get(key) : inBase(key);
+    }
+
+    public RunScope run() {
+        return run;
     }
 
     public boolean hasRead(Key key) {
@@ -152,7 +163,7 @@ public final class ShareWriter implements ShareReader {
 
     /** Returns its reads alone, as if they had been made on a later copy that answers them alike. */
     public ShareWriter readsOn(ShareCopy later) {
-        return later.equals(base) ? this : new ShareWriter(later, onDoubt, reads);
+        return later.equals(base) ? this : new ShareWriter(later, onDoubt, run, reads);
     }
 
     /** Returns this share's part of the attempt, given the share's number. Nothing may be added afterwards. */

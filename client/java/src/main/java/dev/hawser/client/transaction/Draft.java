@@ -4,6 +4,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.client.raw.RunScope;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.view.ShareHandle;
@@ -34,6 +35,7 @@ final class Draft implements RawTransaction {
     private final Consumer<String> onNewerShare;
     private final int closingsBefore;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
+    private final RunScope scope = new RunScope();
     private final Thread owner = Thread.currentThread();
     private volatile boolean over;
 
@@ -200,10 +202,11 @@ final class Draft implements RawTransaction {
             throw new ShareNotOpenException(share);
         }
         ShareHandle handle = snapshot.handle(share);
-        return new Touch(handle, new ShareWriter(copy, key -> {
+        Consumer<Key> onDoubt = key -> {
             doubtful = new ShareKey(handle, key);
             throw stop(Stop.IN_DOUBT);
-        }));
+        };
+        return new Touch(handle, new ShareWriter(copy, onDoubt, scope));
     }
 
     private Error stop(Stop why) {

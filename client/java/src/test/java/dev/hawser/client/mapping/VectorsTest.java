@@ -68,7 +68,7 @@ class VectorsTest {
             Example example = Objects.requireNonNull(examples.remove(name), name);
             byte[] bytes = HEX.parseHex(vector.get("hex").asText());
 
-            assertThat(example.codec().encode(example.value())).as(name).isEqualTo(bytes);
+            assertThat(example.codec().encodeNullable(example.value())).as(name).isEqualTo(bytes);
             assertThat(example.codec().decodeNullable(Slice.of(bytes))).as(name).isEqualTo(example.value());
             assertThat(Json.ofObject(Fields.of("", bytes)))
                     .isEqualTo(vector.get("json").asText());
@@ -172,11 +172,11 @@ class VectorsTest {
     }
 
     private static Map.Entry<String, Example> plain(String name, Object value) {
-        return Map.entry(name, new Example(Codecs.of(value.getClass()), value));
+        return Map.entry(name, new Example(Codecs.of(value.getClass()).root(), value));
     }
 
     private static Map.Entry<String, Example> generic(String name, String component, Object value) {
-        Codec codec = ((RecordCodec) Codecs.of(Generics.class))
+        Codec codec = ((RecordCodec) Codecs.of(Generics.class).root())
                 .components().stream()
                         .filter(candidate -> candidate.name().equals(component))
                         .findAny()

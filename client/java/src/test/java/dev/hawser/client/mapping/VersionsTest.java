@@ -3,7 +3,9 @@ package dev.hawser.client.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Identity;
 import dev.hawser.MappingException;
+import dev.hawser.Records;
 import dev.hawser.Update;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
@@ -13,11 +15,12 @@ import dev.hawser.client.values.Values;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Write;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,7 +29,6 @@ import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old program reads and writes what a new one has stored. */
 class VersionsTest {
@@ -40,7 +42,8 @@ class VersionsTest {
 
     enum OldStatus {
         LOADED,
-        EMPTY
+        EMPTY,
+        UNKNOWN
     }
 
     record NewStop(String port, int berth) {}
@@ -89,144 +92,6 @@ class VersionsTest {
     }
 
     @Test
-    void aSmallObjectThatWasReadIsSentWholeWithTheFieldsThatThisVersionLacks() {
-        ObjectMapper<NewStop> newer = ObjectMapper.of(NewStop.class);
-        ObjectMapper<OldStop> older = ObjectMapper.of(OldStop.class);
-        ShareWriter afterRead = shareWith(newer.encode(new NewStop("Oslo", 4)));
-        ShareWriter blind = shareWith(newer.encode(new NewStop("Oslo", 4)));
-
-        older.get(afterRead, KEY);
-        older.put(afterRead, KEY, new OldStop("Bergen"));
-        older.put(blind, KEY, new OldStop("Bergen"));
-
-        assertThat(afterRead.toPart(1).writes()).singleElement().isInstanceOf(Change.Put.class);
-        assertThat(newer.get(afterRead, KEY)).isEqualTo(new NewStop("Bergen", 4));
-        assertThat(blind.toPart(1).writes()).singleElement().isInstanceOf(Change.Patch.class);
-    }
-
-    @Test
-    void changingOneFieldSendsOnlyThatField() {
-        OldBox box = read();
-        old.put(share, KEY, new OldBox(2, box.status(), box.next(), box.route(), box.history(), box.where()));
-
-        assertThat(share.toPart(1).writes())
-                .singleElement()
-                .isInstanceOfSatisfying(
-                        Change.Patch.class,
-                        patch -> assertThat(patch.fields()).isEqualTo(Fields.of("weight", Values.ofLong(2))));
-    }
-
-    @Test
-    void unknownConstantsAreNullOrHidden() {
-        OldBox box = read();
-        assertThat(box.status()).isNull();
-        assertThat(box.history()).containsExactly(OldStatus.LOADED);
-        assertThat(box.where()).containsOnlyKeys(OldStatus.LOADED);
-    }
-
-    @Test
-    void unknownPartsSurviveEditsAtEveryDepth() {
-        read();
-        old.put(share, KEY, edited(null));
-        assertThat(stored()).isEqualTo(afterEdit(NewStatus.QUARANTINED));
-    }
-
-    @Test
-    void blindPutThatKeepsNestedPartsBecomesARead() {
-        old.put(share, KEY, edited(OldStatus.EMPTY));
-        assertThat(share.hasRead(KEY)).isTrue();
-        assertThat(stored()).isEqualTo(afterEdit(NewStatus.EMPTY));
-    }
-
-    @Test
-    void blindPutKeepsUnknownFieldsWithoutReading() {
-        record Bare(int weight) {}
-        ObjectMapper.of(Bare.class).put(share, KEY, new Bare(9));
-
-        assertThat(share.hasRead(KEY)).isFalse();
-        assertThat(stored().weight()).isEqualTo(9);
-        assertThat(stored().owner()).isEqualTo("Harborline");
-    }
-
-    @Test
-    void blindPutOfNullRemovesTheField() {
-        record Owned(@Nullable String owner) {}
-        ObjectMapper.of(Owned.class).put(share, KEY, new Owned(null));
-        assertThat(stored().owner()).isNull();
-    }
-
-    @Test
-    void constantNamedUnknownStandsInAndIsNotWrittenBack() {
-        enum Tolerant {
-            LOADED,
-            UNKNOWN
-        }
-        record Box(int weight, Tolerant status) {}
-        ObjectMapper<Box> mapper = ObjectMapper.of(Box.class);
-
-        assertThat(mapper.get(share, KEY)).isEqualTo(new Box(1, Tolerant.UNKNOWN));
-        mapper.put(share, KEY, new Box(2, Tolerant.UNKNOWN));
-        assertThat(stored().status()).isEqualTo(NewStatus.QUARANTINED);
-    }
-
-    @Test
-    void anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped() {
-        record Routed(List<OldStop> route) {}
-        ObjectMapper<Routed> mapper = ObjectMapper.of(Routed.class);
-        var rebuilt = new Routed(List.of(new OldStop("Hull"), new OldStop("Kiel")));
-
-        assertThatThrownBy(() -> mapper.put(share, KEY, rebuilt)).isInstanceOf(MappingException.class);
-        assertThat(stored()).isEqualTo(STORED);
-
-        List<OldStop> read = Objects.requireNonNull(mapper.get(share, KEY)).route();
-        mapper.put(
-                share,
-                KEY,
-                new Routed(read.stream().filter(new OldStop("Kiel")::equals).toList()));
-        mapper.put(share, KEY, rebuilt);
-        assertThat(stored().route()).containsExactly(new NewStop("Hull", 0), new NewStop("Kiel", 2));
-    }
-
-    @Test
-    void soIsOneOfASet() {
-        record NewTour(Set<NewStop> stops) {}
-        record OldTour(Set<OldStop> stops) {}
-        ShareWriter tours =
-                shareWith(ObjectMapper.of(NewTour.class).encode(new NewTour(Set.of(new NewStop("Oslo", 4)))));
-
-        assertThatThrownBy(
-                        () -> ObjectMapper.of(OldTour.class).put(tours, KEY, new OldTour(Set.of(new OldStop("Hull")))))
-                .isInstanceOf(MappingException.class);
-    }
-
-    @Test
-    void soIsOneThatHasAnEqualBesideIt() {
-        record NewTour(List<NewStop> stops) {}
-        record OldTour(List<OldStop> stops) {}
-        var twice = new NewTour(List.of(new NewStop("Oslo", 4), new NewStop("Oslo", 4)));
-        ShareWriter tours = shareWith(ObjectMapper.of(NewTour.class).encode(twice));
-        var rebuilt = new OldTour(List.of(new OldStop("Oslo"), new OldStop("Hull")));
-
-        assertThatThrownBy(() -> ObjectMapper.of(OldTour.class).put(tours, KEY, rebuilt))
-                .isInstanceOf(MappingException.class);
-    }
-
-    @Test
-    void anElementCanBeAddedBesideOnesThatHaveAnUnknownFieldAndLackAKnownOne() {
-        record Halt(String port, int hours) {}
-        record Routed(List<Halt> route) {}
-        ObjectMapper<Routed> mapper = ObjectMapper.of(Routed.class);
-        List<Halt> route =
-                new ArrayList<>(Objects.requireNonNull(mapper.get(share, KEY)).route());
-        route.add(new Halt("Hull", 3));
-
-        mapper.put(share, KEY, new Routed(route));
-
-        assertThat(stored().route())
-                .containsExactly(new NewStop("Riga", 1), new NewStop("Kiel", 2), new NewStop("Hull", 0));
-    }
-
-    @Test
     void aConstructorThatAssertsItsEnumDoesNotFailAPut() {
         record Strict(OldStatus status) {
             Strict {
@@ -235,28 +100,6 @@ class VersionsTest {
         }
 
         assertThat(putReads(Strict.class, new Strict(OldStatus.LOADED))).isFalse();
-    }
-
-    @Test
-    void anUnknownConstantThatIsCopiedAloneIsRefusedRatherThanReplaced() {
-        enum Lone {
-            LOADED,
-            UNKNOWN
-        }
-        ObjectMapper<Lone> mapper = ObjectMapper.of(Lone.class);
-        ObjectMapper<NewStatus> newer = ObjectMapper.of(NewStatus.class);
-        ShareWriter statuses = shareWith(newer.encode(NewStatus.QUARANTINED));
-        Key other = Key.of("other");
-        mapper.put(statuses, Key.of("meant"), Lone.UNKNOWN);
-
-        Lone read = Objects.requireNonNull(mapper.get(statuses, KEY));
-
-        assertThatThrownBy(() -> mapper.put(statuses, other, read)).isInstanceOf(MappingException.class);
-        assertThatThrownBy(() -> mapper.encode(read)).isInstanceOf(MappingException.class);
-        mapper.put(statuses, KEY, read);
-        assertThat(newer.get(statuses, KEY)).isEqualTo(NewStatus.QUARANTINED);
-        mapper.overwrite(statuses, other, Lone.UNKNOWN);
-        assertThat(mapper.get(statuses, other)).isEqualTo(Lone.UNKNOWN);
     }
 
     enum Place {
@@ -268,79 +111,6 @@ class VersionsTest {
     enum OldPlace {
         YARD,
         UNKNOWN
-    }
-
-    record Trip(Place next, List<Place> later, Map<String, Place> named) {}
-
-    record OldTrip(OldPlace next, List<OldPlace> later, Map<String, OldPlace> named) {}
-
-    @Test
-    void anEditThatMayDropTheWrongUnknownConstantFromAListIsRefused() {
-        var stored = new Trip(Place.YARD, List.of(Place.CUSTOMS, Place.YARD, Place.RAIL), Map.of());
-
-        assertThatThrownBy(() ->
-                        edited(stored, trip -> withLater(trip, trip.later().subList(1, 3))))
-                .isInstanceOf(MappingException.class);
-        assertThat(edited(stored, trip -> withLater(trip, List.of(OldPlace.UNKNOWN, OldPlace.UNKNOWN)))
-                        .later())
-                .containsExactly(Place.CUSTOMS, Place.RAIL);
-        assertThat(edited(stored, trip -> withLater(trip, List.of(OldPlace.YARD)))
-                        .later())
-                .containsExactly(Place.YARD);
-    }
-
-    @Test
-    void anEditThatMayMoveAnUnknownConstantWithinItsObjectIsRefused() {
-        var inList = new Trip(Place.YARD, List.of(Place.RAIL), Map.of());
-        var inMap = new Trip(Place.YARD, List.of(), Map.of("a", Place.RAIL));
-
-        assertThatThrownBy(() -> edited(inList, trip -> new OldTrip(trip.later().get(0), List.of(), Map.of())))
-                .isInstanceOf(MappingException.class);
-        assertThatThrownBy(() ->
-                        edited(inMap, trip -> new OldTrip(trip.next(), List.of(), Map.of("b", OldPlace.UNKNOWN))))
-                .isInstanceOf(MappingException.class);
-        assertThatThrownBy(() -> ObjectMapper.of(OldTrip.class)
-                        .update(
-                                shareWith(ObjectMapper.of(Trip.class).encode(inList)),
-                                KEY,
-                                Update.set("next", OldPlace.UNKNOWN).andSet("later", List.of())))
-                .isInstanceOf(MappingException.class);
-    }
-
-    @Test
-    void anEditThatMayMoveOneUnknownConstantOverAnotherIsRefusedButAnUpdateIsNot() {
-        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
-        ShareWriter trips = shareWith(ObjectMapper.of(Trip.class).encode(stored));
-
-        assertThatThrownBy(() -> edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(), Map.of())))
-                .isInstanceOf(MappingException.class);
-        ObjectMapper.of(OldTrip.class).update(trips, KEY, Update.set("later", List.of()));
-
-        assertThat(ObjectMapper.of(Trip.class).get(trips, KEY)).isEqualTo(new Trip(Place.CUSTOMS, List.of(), Map.of()));
-    }
-
-    @Test
-    void anEditThatReordersAListWithSeveralUnknownConstantsIsRefused() {
-        var stored = new Trip(Place.YARD, List.of(Place.CUSTOMS, Place.YARD, Place.RAIL), Map.of());
-        List<OldPlace> rotated = List.of(OldPlace.YARD, OldPlace.UNKNOWN, OldPlace.UNKNOWN);
-
-        assertThatThrownBy(() -> edited(stored, trip -> withLater(trip, rotated)))
-                .isInstanceOf(MappingException.class);
-    }
-
-    @Test
-    void soIsOneThatMovesAnUnknownConstantAsANullOrIntoAKey() {
-        record Leg(NewStatus from, NewStatus to, Map<Place, Integer> seen, Place next) {}
-        record OldLeg(@Nullable OldStatus from, @Nullable OldStatus to, Map<OldPlace, Integer> seen, OldPlace next) {}
-        byte[] object = ObjectMapper.of(Leg.class)
-                .encode(new Leg(NewStatus.EMPTY, NewStatus.QUARANTINED, Map.of(), Place.RAIL));
-
-        for (OldLeg moved : List.of(
-                new OldLeg(null, OldStatus.LOADED, Map.of(), OldPlace.UNKNOWN),
-                new OldLeg(OldStatus.EMPTY, null, Map.of(OldPlace.UNKNOWN, 1), OldPlace.YARD))) {
-            assertThatThrownBy(() -> ObjectMapper.of(OldLeg.class).put(shareWith(object), KEY, moved))
-                    .isInstanceOf(MappingException.class);
-        }
     }
 
     record Stay(String port, Place place) {}
@@ -355,113 +125,6 @@ class VersionsTest {
             new Stay("Oslo", Place.YARD), List.of(new Stay("Riga", Place.CUSTOMS), new Stay("Kiel", Place.RAIL)));
 
     @Test
-    void aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList() {
-        var inMap = new Trip(Place.YARD, List.of(), Map.of("a", Place.CUSTOMS, "b", Place.RAIL));
-        var inList = new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of());
-
-        assertRefused(() -> edited(inMap, trip -> new OldTrip(trip.next(), List.of(), Map.of("a", OldPlace.UNKNOWN))));
-        assertRefused(() -> edited(inList, trip -> new OldTrip(OldPlace.YARD, List.of(trip.next()), Map.of())));
-    }
-
-    @Test
-    void soIsOneInANestedRecord() {
-        var stored = new Plan(new Stay("Oslo", Place.CUSTOMS), List.of(new Stay("Kiel", Place.RAIL)));
-
-        assertRefused(() -> edited(
-                stored,
-                OldPlan.class,
-                plan -> new OldPlan(new OldStay("Oslo", plan.rest().get(0).place()), List.of())));
-    }
-
-    record History(NewStatus status, @Nullable NewStatus previous) {}
-
-    @Test
-    void soIsOneIntoAFieldThatLookedTheSameBefore() {
-        record OldHistory(
-                @Nullable OldStatus status, @Nullable OldStatus previous) {}
-
-        assertRefused(() -> edited(
-                new History(NewStatus.QUARANTINED, null),
-                OldHistory.class,
-                read -> new OldHistory(OldStatus.LOADED, read.status())));
-    }
-
-    @Test
-    void soIsOneOfAConstantThatAConstructorHasReplacedByADefault() {
-        record OldHistory(OldStatus status, OldStatus previous) {
-            OldHistory {
-                status = Objects.requireNonNullElse(status, OldStatus.EMPTY);
-            }
-        }
-        var stored = new History(NewStatus.QUARANTINED, NewStatus.LOADED);
-        ObjectMapper<OldHistory> older = ObjectMapper.of(OldHistory.class);
-        byte[] object = ObjectMapper.of(History.class).encode(stored);
-        ShareWriter blind = shareWith(object);
-
-        assertRefused(() -> edited(stored, OldHistory.class, read -> new OldHistory(OldStatus.LOADED, read.status())));
-        assertRefused(() -> older.put(shareWith(object), KEY, new OldHistory(OldStatus.LOADED, OldStatus.EMPTY)));
-        assertRefused(() ->
-                older.update(blind, KEY, Update.set("status", OldStatus.LOADED).andSet("previous", OldStatus.EMPTY)));
-        assertThat(blind.hasRead(KEY)).as("a refusal rests on a read").isTrue();
-
-        assertThat(edited(stored, OldHistory.class, read -> new OldHistory(OldStatus.LOADED, read.previous())))
-                .isEqualTo(new History(NewStatus.LOADED, NewStatus.LOADED));
-        older.update(blind, KEY, Update.set("status", OldStatus.EMPTY));
-        assertThat(ObjectMapper.of(History.class).get(blind, KEY))
-                .isEqualTo(new History(NewStatus.EMPTY, NewStatus.LOADED));
-    }
-
-    @Test
-    void soIsOneIntoAPlaceWhereAConstructorGivesADefault() {
-        record Log(NewStatus status, NewStatus previous, List<NewStatus> steps) {}
-        record OldLog(OldStatus status, OldStatus previous, List<OldStatus> steps) {
-            OldLog {
-                previous = Objects.requireNonNullElse(previous, OldStatus.EMPTY);
-                steps = steps.stream()
-                        .map(step -> Objects.requireNonNullElse(step, OldStatus.EMPTY))
-                        .toList();
-            }
-        }
-        var stored = new Log(NewStatus.QUARANTINED, NewStatus.LOADED, List.of());
-        OldStatus loaded = OldStatus.LOADED;
-
-        assertRefused(() -> edited(stored, OldLog.class, log -> new OldLog(loaded, log.status(), List.of())));
-        assertRefused(() -> edited(
-                stored, OldLog.class, log -> new OldLog(loaded, loaded, Collections.singletonList(log.status()))));
-        assertThat(edited(stored, OldLog.class, log -> new OldLog(loaded, loaded, List.of(loaded))))
-                .isEqualTo(new Log(NewStatus.LOADED, NewStatus.LOADED, List.of(NewStatus.LOADED)));
-    }
-
-    @Test
-    void anEditOfAListWhoseConstructorReplacesOrRemovesUnknownConstantsIsRefused() {
-        record Log(int weight, List<NewStatus> steps) {}
-        record Replacing(int weight, List<OldStatus> steps) {
-            Replacing {
-                steps = steps.stream()
-                        .map(step -> Objects.requireNonNullElse(step, OldStatus.EMPTY))
-                        .toList();
-            }
-        }
-        record Removing(int weight, List<OldStatus> steps) {
-            Removing {
-                steps = steps.stream().filter(Objects::nonNull).toList();
-            }
-        }
-        var stored = new Log(1, List.of(NewStatus.QUARANTINED));
-        var heavier = new Log(2, stored.steps());
-
-        assertRefused(() -> edited(
-                stored,
-                Replacing.class,
-                log -> new Replacing(1, List.of(log.steps().get(0), OldStatus.LOADED))));
-        assertRefused(() -> edited(stored, Removing.class, log -> new Removing(1, List.of(OldStatus.LOADED))));
-        assertThat(edited(stored, Replacing.class, log -> new Replacing(2, log.steps())))
-                .isEqualTo(heavier);
-        assertThat(edited(stored, Removing.class, log -> new Removing(2, log.steps())))
-                .isEqualTo(heavier);
-    }
-
-    @Test
     void recordsThatWereReadAreDroppedAndMovedFreelyWithTheirUnknownConstants() {
         assertThat(edited(
                         PLAN,
@@ -472,68 +135,6 @@ class VersionsTest {
                 .isEqualTo(new Plan(PLAN.rest().get(1), List.of()));
         assertThat(edited(PLAN, OldPlan.class, plan -> new OldPlan(plan.first(), plan.rest())))
                 .isEqualTo(PLAN);
-    }
-
-    @Test
-    void aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot() {
-        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
-
-        assertRefused(() -> edited(stored, trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of())));
-
-        assertThat(edited(stored, trip -> new OldTrip(trip.next(), trip.later(), Map.of("a", OldPlace.YARD))))
-                .isEqualTo(new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of("a", Place.YARD)));
-        assertThat(edited(stored, trip -> trip)).isEqualTo(stored);
-    }
-
-    @Test
-    void aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites() {
-        record Leg(Place from, Place to) {}
-        record OldLeg(OldPlace from, OldPlace to, int priority) {}
-
-        assertRefused(() -> edited(
-                new Leg(Place.CUSTOMS, Place.RAIL),
-                OldLeg.class,
-                leg -> new OldLeg(leg.to(), leg.from(), leg.priority())));
-    }
-
-    @Test
-    void andInAnUpdateThatNamesOnlySomeOfThoseFields() {
-        record Leg(Place from, Place to) {}
-        record OldLeg(OldPlace from, OldPlace to, int priority, int weight) {}
-        ShareWriter legs = shareWith(ObjectMapper.of(Leg.class).encode(new Leg(Place.CUSTOMS, Place.RAIL)));
-        ObjectMapper<OldLeg> older = ObjectMapper.of(OldLeg.class);
-        OldLeg leg = Objects.requireNonNull(older.get(legs, KEY));
-        Update swap = Update.set("from", leg.to()).andSet("to", leg.from()).andSet("priority", leg.priority());
-
-        assertRefused(() -> older.update(legs, KEY, swap));
-    }
-
-    @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "The call is the same as that of the edit above, which must keep both where they are")
-    void twoUnknownConstantsCanBeSwappedInAnEditThatAlsoChangesSomethingElse() {
-        var stored = new Trip(Place.CUSTOMS, List.of(Place.RAIL), Map.of());
-
-        assertThat(edited(
-                        stored,
-                        trip -> new OldTrip(trip.later().get(0), List.of(trip.next()), Map.of("a", OldPlace.YARD))))
-                .isEqualTo(new Trip(Place.RAIL, List.of(Place.CUSTOMS), Map.of("a", Place.YARD)));
-    }
-
-    @Test
-    void aNestedSetThatIsWrittenBackKeepsAllTheElementsThatAreReadAsOne() {
-        record Seal(int id, @Nullable String sealer) {}
-        record Box(Set<Seal> seals) {}
-        record OtherSeal(int id, int kg) {}
-        record OtherBox(Set<OtherSeal> seals) {}
-        var stored = new Box(Set.of(new Seal(1, null), new Seal(1, "Bob")));
-        ShareWriter boxes = shareWith(ObjectMapper.of(Box.class).encode(stored));
-        ObjectMapper<OtherBox> other = ObjectMapper.of(OtherBox.class);
-
-        other.put(boxes, KEY, Objects.requireNonNull(other.get(boxes, KEY)));
-
-        assertThat(ObjectMapper.of(Box.class).get(boxes, KEY)).isEqualTo(stored);
     }
 
     @Test
@@ -551,14 +152,6 @@ class VersionsTest {
         assertThat(share.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
     }
 
-    private static OldTrip withLater(OldTrip trip, List<OldPlace> later) {
-        return new OldTrip(trip.next(), later, trip.named());
-    }
-
-    private static Trip edited(Trip stored, UnaryOperator<OldTrip> edit) {
-        return edited(stored, OldTrip.class, edit);
-    }
-
     private static <N, O> N edited(N stored, Class<O> oldType, UnaryOperator<O> edit) {
         @SuppressWarnings("unchecked")
         ObjectMapper<N> newer = ObjectMapper.of((Class<N>) stored.getClass());
@@ -568,27 +161,8 @@ class VersionsTest {
         return newer.decode(Objects.requireNonNull(objects.peek(KEY)));
     }
 
-    private static void assertRefused(ThrowingCallable edit) {
-        assertThatThrownBy(edit).isInstanceOf(MappingException.class).hasMessageStartingWith("This edit");
-    }
-
-    @Test
-    void anElementOfANestedSetThatWasReadElsewhereBringsItsOwnUnknownFields() {
-        record Calls(Set<NewStop> stops) {}
-        record OldCalls(Set<OldStop> stops) {}
-        ObjectMapper<Calls> newer = ObjectMapper.of(Calls.class);
-        ObjectMapper<OldCalls> older = ObjectMapper.of(OldCalls.class);
-        var source = new Calls(Set.of(new NewStop("Oslo", 1), new NewStop("Oslo", 2)));
-        ShareWriter calls = shareWith(newer.encode(source));
-        Key other = Key.of("other");
-        newer.put(calls, other, new Calls(Set.of(new NewStop("Oslo", 3))));
-
-        Set<OldStop> read = Objects.requireNonNull(older.get(calls, KEY)).stops();
-        older.put(calls, other, new OldCalls(read));
-        older.put(calls, KEY, new OldCalls(read));
-
-        assertThat(newer.get(calls, other)).isEqualTo(new Calls(Set.of(new NewStop("Oslo", 1))));
-        assertThat(newer.get(calls, KEY)).isEqualTo(source);
+    private static void assertRefused(ThrowingCallable edit, String... words) {
+        assertThatThrownBy(edit).isInstanceOf(MappingException.class).hasMessageContainingAll(words);
     }
 
     @Test
@@ -626,103 +200,6 @@ class VersionsTest {
     }
 
     @Test
-    void anUnknownConstantThatIsCopiedOverAnotherIsRefusedRatherThanDropped() {
-        enum Bare {
-            UNKNOWN
-        }
-        ObjectMapper<Bare> mapper = ObjectMapper.of(Bare.class);
-        ObjectMapper<NewStatus> newer = ObjectMapper.of(NewStatus.class);
-        ShareWriter statuses = shareWith(newer.encode(NewStatus.QUARANTINED));
-        Key other = Key.of("other");
-        newer.put(statuses, other, NewStatus.EMPTY);
-        Key meant = Key.of("meant");
-        mapper.put(statuses, meant, Bare.UNKNOWN);
-
-        Bare read = Objects.requireNonNull(mapper.get(statuses, KEY));
-
-        assertThatThrownBy(() -> mapper.put(statuses, meant, read)).isInstanceOf(MappingException.class);
-        assertThatThrownBy(() -> mapper.put(statuses, other, read)).isInstanceOf(MappingException.class);
-    }
-
-    @Test
-    void theConstantUnknownItselfIsRefusedRatherThanDroppedOverAnUnknownConstant() {
-        enum Unread {
-            UNKNOWN
-        }
-        enum Copied {
-            UNKNOWN
-        }
-        ShareWriter statuses = shareWith(ObjectMapper.of(NewStatus.class).encode(NewStatus.QUARANTINED));
-        ObjectMapper<Copied> mapper = ObjectMapper.of(Copied.class);
-        Key meant = Key.of("meant");
-        mapper.put(statuses, meant, Copied.UNKNOWN);
-        Copied read = Objects.requireNonNull(mapper.get(statuses, meant));
-        assertThat(mapper.get(statuses, KEY)).isEqualTo(Copied.UNKNOWN);
-
-        assertThatThrownBy(() -> mapper.put(statuses, KEY, read)).isInstanceOf(MappingException.class);
-        for (int run = 0; run < 2; run++) {
-            assertThatThrownBy(() -> ObjectMapper.of(Unread.class).put(statuses, KEY, Unread.UNKNOWN))
-                    .isInstanceOf(MappingException.class);
-        }
-    }
-
-    @Test
-    void aPutOfWhatWasReadKeepsAnUnknownConstantAndAnOverwriteReplacesIt() {
-        enum Seen {
-            UNKNOWN
-        }
-        ObjectMapper<Seen> mapper = ObjectMapper.of(Seen.class);
-        byte[] quarantined = ObjectMapper.of(NewStatus.class).encode(NewStatus.QUARANTINED);
-        ShareWriter statuses = shareWith(quarantined);
-        assertThat(mapper.get(statuses, KEY)).isEqualTo(Seen.UNKNOWN);
-
-        mapper.put(statuses, KEY, Seen.UNKNOWN);
-        assertThat(statuses.get(KEY)).isEqualTo(quarantined);
-
-        mapper.overwrite(statuses, KEY, Seen.UNKNOWN);
-        assertThat(ObjectMapper.of(String.class).get(statuses, KEY)).isEqualTo("UNKNOWN");
-    }
-
-    @Test
-    void anUpdateOfANestedRecordKeepsItsUnknownFields() {
-        old.update(share, KEY, Update.set("weight", 2));
-        assertThat(share.hasRead(KEY)).isFalse();
-
-        old.update(share, KEY, Update.set("next", new OldStop("Bergen")));
-
-        assertThat(share.hasRead(KEY)).isTrue();
-        assertThat(stored().next()).isEqualTo(new NewStop("Bergen", 4));
-    }
-
-    @Test
-    void aPutThatCouldKeepANestedPartReadsThoughItsSnapshotShowsNone() {
-        record Bound(OldStop next) {}
-        record Marked(@Nullable OldStatus status) {}
-        record Past(Set<OldStatus> history) {}
-
-        assertThat(putReads(Bound.class, new Bound(new OldStop("Hull")))).isTrue();
-        assertThat(putReads(Past.class, new Past(Set.of()))).isTrue();
-        assertThat(putReads(Marked.class, new Marked(null))).isTrue();
-        assertThat(putReads(Marked.class, new Marked(OldStatus.LOADED))).isFalse();
-        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.EMPTY)))
-                .isTrue();
-        assertThat(putReads(Defaulting.class, new Defaulting(1, OldStatus.LOADED)))
-                .isFalse();
-    }
-
-    @Test
-    void anUnknownConstantSurvivesAConstructorThatGivesADefault() {
-        ObjectMapper<Defaulting> mapper = ObjectMapper.of(Defaulting.class);
-        Defaulting box = Objects.requireNonNull(mapper.get(share, KEY));
-
-        assertThat(ObjectMapper.of(NewBox.class).decode(mapper.encode(box))).isEqualTo(STORED);
-        mapper.put(share, KEY, new Defaulting(2, box.status()));
-        assertThat(stored().status()).isEqualTo(NewStatus.QUARANTINED);
-        mapper.put(share, KEY, new Defaulting(2, OldStatus.LOADED));
-        assertThat(stored().status()).isEqualTo(NewStatus.LOADED);
-    }
-
-    @Test
     void aNumberThatWasWidenedIsReadWhereItFits() {
         byte[] five = ObjectMapper.of(BigDecimal.class).encode(new BigDecimal("5.00"));
         byte[] half = ObjectMapper.of(BigDecimal.class).encode(new BigDecimal("0.5"));
@@ -744,32 +221,6 @@ class VersionsTest {
     private static final Bill BILL = new Bill(1, FIVE, List.of(FIVE), new Charge("Oslo", FIVE));
 
     @Test
-    void aWidenedNumberKeepsItsScaleUntilItIsChanged() {
-        assertThat(edited(BILL, OldBill.class, bill -> new OldBill(2, 5, List.of(6, 5), new OldCharge("Hull", 5))))
-                .isEqualTo(new Bill(2, FIVE, List.of(new BigDecimal(6), FIVE), new Charge("Hull", FIVE)));
-        assertThat(edited(BILL, OldBill.class, bill -> new OldBill(1, 6, bill.extras(), bill.last())))
-                .isEqualTo(new Bill(1, new BigDecimal(6), BILL.extras(), BILL.last()));
-    }
-
-    @Test
-    void alsoInAMoveABlindPutAndAnUpdateOfItsList() {
-        ObjectMapper<Charge> newer = ObjectMapper.of(Charge.class);
-        ObjectMapper<OldCharge> older = ObjectMapper.of(OldCharge.class);
-        ShareWriter charges = shareWith(newer.encode(BILL.last()));
-        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
-
-        older.put(charges, KEY, new OldCharge("Hull", 5));
-        ObjectMapper.of(OldBill.class).update(bills, KEY, Update.set("extras", List.of(5, 6)));
-
-        assertThat(newer.decode(older.encode(older.decode(newer.encode(BILL.last())))))
-                .isEqualTo(BILL.last());
-        assertThat(charges.hasRead(KEY)).isTrue();
-        assertThat(newer.get(charges, KEY)).isEqualTo(new Charge("Hull", FIVE));
-        assertThat(ObjectMapper.of(Bill.class).get(bills, KEY))
-                .isEqualTo(new Bill(1, FIVE, List.of(FIVE, new BigDecimal(6)), BILL.last()));
-    }
-
-    @Test
     void aGuardHoldsForAWidenedNumberWhateverItsScale() {
         byte[] object = ObjectMapper.of(Bill.class).encode(BILL);
         ShareWriter bills = shareWith(object);
@@ -781,17 +232,6 @@ class VersionsTest {
         ObjectMapper.of(OldBill.class).update(bills, KEY, update);
 
         assertThat(bills.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
-    }
-
-    @Test
-    void aNumberThatIsReadRoundedIsKeptUntilItIsChanged() {
-        record Exact(int weight, double tilt, double far, long serial) {}
-        record Rough(int weight, float tilt, float far, double serial) {}
-        var stored = new Exact(1, 0.1, 1e300, Long.MAX_VALUE - 1);
-
-        assertThat(edited(stored, Rough.class, read -> read)).isEqualTo(stored);
-        assertThat(edited(stored, Rough.class, read -> new Rough(2, 0.5f, read.far(), read.serial())))
-                .isEqualTo(new Exact(2, 0.5, 1e300, Long.MAX_VALUE - 1));
     }
 
     /** Another program may have stored that record in another form since the snapshot. */
@@ -847,129 +287,6 @@ class VersionsTest {
         assertThat(bills.hasRead(KEY)).isTrue();
     }
 
-    @Test
-    void aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays() {
-        record Route(List<NewStop> stops) {}
-        record OldRoute(List<OldStop> stops) {}
-        var stored = new Route(List.of(new NewStop("Hull", 1), new NewStop("Kiel", 2)));
-
-        assertRefused(() -> edited(
-                stored,
-                OldRoute.class,
-                read -> new OldRoute(List.of(new OldStop("Kiel"), read.stops().get(1)))));
-        assertThat(edited(
-                        stored,
-                        OldRoute.class,
-                        read -> new OldRoute(List.of(
-                                new OldStop("Hull"),
-                                read.stops().get(0),
-                                read.stops().get(1)))))
-                .isEqualTo(new Route(List.of(new NewStop("Hull", 0), new NewStop("Hull", 1), new NewStop("Kiel", 2))));
-    }
-
-    @Test
-    void droppingOneElementAndRenumberingTheOthersIsRefused() {
-        record Lift(int number, String container) {}
-        record Plan(List<Lift> list, Set<Lift> set) {}
-        record OldLift(int number) {}
-        record OldPlan(List<OldLift> list, Set<OldLift> set) {}
-        List<Lift> lifts = List.of(new Lift(1, "MSKU1"), new Lift(2, "TGHU2"));
-        var stored = new Plan(lifts, Set.copyOf(lifts));
-
-        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(List.of(new OldLift(1)), read.set())));
-        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(read.list(), Set.of(new OldLift(1)))));
-        assertThat(edited(stored, OldPlan.class, read -> new OldPlan(read.list().subList(1, 2), read.set())))
-                .isEqualTo(new Plan(lifts.subList(1, 2), stored.set()));
-    }
-
-    @Test
-    void soIsRebuildingAnElementInAnotherList() {
-        record Plan(List<NewStop> ahead, Map<String, Set<NewStop>> done) {}
-        record OldPlan(List<OldStop> ahead, Map<String, Set<OldStop>> done) {}
-        var hull = new NewStop("Hull", 1);
-        var stored = new Plan(List.of(hull), Map.of());
-        Map<String, Set<OldStop>> rebuilt = Map.of("May", Set.of(new OldStop("Hull")));
-
-        assertRefused(() -> edited(stored, OldPlan.class, read -> new OldPlan(List.of(), rebuilt)));
-        assertRefused(() -> ObjectMapper.of(OldPlan.class)
-                .update(
-                        shareWith(ObjectMapper.of(Plan.class).encode(stored)),
-                        KEY,
-                        Update.set("ahead", List.of()).andSet("done", rebuilt)));
-        assertThat(edited(
-                        stored, OldPlan.class, read -> new OldPlan(List.of(), Map.of("May", Set.copyOf(read.ahead())))))
-                .isEqualTo(new Plan(List.of(), Map.of("May", Set.of(hull))));
-        assertThat(edited(stored, OldPlan.class, read -> new OldPlan(read.ahead(), rebuilt)))
-                .isEqualTo(new Plan(List.of(hull), Map.of("May", Set.of(new NewStop("Hull", 0)))));
-    }
-
-    @Test
-    void alsoBesideAnEqualOneThatHasNoUnknownFields() {
-        record Lift(String state, @Nullable String container) {}
-        record Plan(List<Lift> waiting, List<Lift> done) {}
-        record OldLift(String state) {}
-        record OldPlan(List<OldLift> waiting, List<OldLift> done) {}
-        var stored = new Plan(List.of(new Lift("waiting", "MSKU1")), List.of(new Lift("done", null)));
-
-        assertRefused(() -> edited(
-                stored,
-                OldPlan.class,
-                read -> new OldPlan(List.of(), List.of(read.done().get(0), new OldLift("done")))));
-    }
-
-    @Test
-    void orInAFieldOrAMap() {
-        record Plan(List<NewStop> ahead, Optional<NewStop> now, Map<String, NewStop> done) {}
-        record OldPlan(List<OldStop> ahead, Optional<OldStop> now, Map<String, OldStop> done) {}
-        var hull = new NewStop("Hull", 1);
-        var listed = new Plan(List.of(hull), Optional.empty(), Map.of());
-        var current = new Plan(List.of(), Optional.of(hull), Map.of());
-        var toField = new OldPlan(List.of(), Optional.of(new OldStop("Hull")), Map.of());
-        var toMap = new OldPlan(List.of(), Optional.empty(), Map.of("May", new OldStop("Hull")));
-
-        assertRefused(() -> edited(listed, OldPlan.class, read -> toField));
-        assertRefused(() -> edited(listed, OldPlan.class, read -> toMap));
-        assertRefused(() -> edited(current, OldPlan.class, read -> toMap));
-        assertThat(edited(
-                        current,
-                        OldPlan.class,
-                        read -> new OldPlan(List.of(new OldStop("Oslo")), Optional.of(new OldStop("Kiel")), Map.of())))
-                .as("an edit in place beside a new element")
-                .isEqualTo(new Plan(List.of(new NewStop("Oslo", 0)), Optional.of(new NewStop("Kiel", 1)), Map.of()));
-    }
-
-    @Test
-    void aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour() {
-        record Exact(String id, String state, double latitude) {}
-        record ExactLoad(List<Exact> boxes) {}
-        record Box(String id, String state, float latitude) {}
-        record Load(List<Box> boxes) {}
-        UnaryOperator<Load> lift = load -> new Load(load.boxes().stream()
-                .map(box -> new Box(box.id(), "out", box.latitude()))
-                .toList());
-
-        assertThat(edited(
-                        new ExactLoad(List.of(new Exact("a", "in", 51.5), new Exact("b", "in", 51.500001))),
-                        Load.class,
-                        lift))
-                .isEqualTo(new ExactLoad(List.of(new Exact("a", "out", 51.5), new Exact("b", "out", 51.500001))));
-        assertRefused(() -> edited(
-                new ExactLoad(List.of(new Exact("a", "in", 51.5), new Exact("a", "in", 51.500001))), Load.class, lift));
-    }
-
-    /** TypeScript has stored the one, and Java the other. */
-    @Test
-    void butAFloatAndItsOwnDecimalAreNoRivals() {
-        record Exact(String id, double height) {}
-        record ExactLoad(List<Exact> boxes) {}
-        record Box(String id, float height) {}
-        record Load(List<Box> boxes) {}
-        var stored = new ExactLoad(List.of(new Exact("a", 2.6), new Exact("b", 2.6f)));
-
-        assertThat(edited(stored, Load.class, load -> new Load(List.of(new Box("c", 2.6f)))))
-                .isEqualTo(new ExactLoad(List.of(new Exact("c", 2.6))));
-    }
-
     /** Release 0.2.0 left that value there when it put the record. */
     @Test
     void anUpdateMatchesARecordBesideAPlainValue() {
@@ -982,86 +299,6 @@ class VersionsTest {
 
         assertThat(stops.toPart(1).guards()).isNotEmpty().allMatch(guard -> guard.holdsFor(stored));
         assertThat(mapper.get(stops, KEY)).isEqualTo(new NewStop("Oslo", 2));
-    }
-
-    @Test
-    void rebuiltElementsMayShareTheValueOfAFloat() {
-        record Exact(String state, double tons, double height) {}
-        record ExactLoad(List<Exact> boxes) {}
-        record Box(String state, float tons, float height) {}
-        record Load(List<Box> boxes) {}
-        var stored = new ExactLoad(List.of(new Exact("in", 12.3, 2.6), new Exact("in", 7.1, 2.6)));
-
-        assertThat(edited(
-                        stored,
-                        Load.class,
-                        load -> new Load(load.boxes().stream()
-                                .map(box -> new Box("out", box.tons(), box.height()))
-                                .toList())))
-                .isEqualTo(new ExactLoad(List.of(new Exact("out", 12.3, 2.6), new Exact("out", 7.1, 2.6))));
-    }
-
-    /** TypeScript has only doubles. */
-    @Test
-    void aRebuiltElementKeepsTheDigitsOfItsFloats() {
-        record Exact(String state, double tons) {}
-        record ExactLoad(List<Exact> boxes, Set<Exact> spares) {}
-        record Box(String state, float tons) {}
-        record Load(List<Box> boxes, Set<Box> spares) {}
-        var stored = new ExactLoad(
-                List.of(new Exact("in", 12.3), new Exact("in", 0.1 + 0.2)), Set.of(new Exact("in", 12345.678)));
-        UnaryOperator<Box> lift = box -> new Box("lifted", box.tons());
-
-        assertThat(edited(
-                        stored,
-                        Load.class,
-                        load -> new Load(
-                                load.boxes().stream().map(lift).toList(),
-                                Set.of(lift.apply(load.spares().iterator().next())))))
-                .isEqualTo(new ExactLoad(
-                        List.of(new Exact("lifted", 12.3), new Exact("lifted", 0.1 + 0.2)),
-                        Set.of(new Exact("lifted", 12345.678))));
-
-        var alike = new ExactLoad(List.of(new Exact("in", 0.3), new Exact("out", 0.1 + 0.2)), Set.of());
-        assertRefused(() -> edited(
-                alike,
-                Load.class,
-                load -> new Load(load.boxes().stream().map(lift).toList(), Set.of())));
-    }
-
-    /** To a version that gives a missing field a default, a null is another value. */
-    @Test
-    void aStoredNullIsKeptUntilItsFieldIsChanged() {
-        record Noted(@Nullable String note, int rank, int weight) {}
-        record Holder(Noted box) {}
-        ObjectMapper<Noted> mapper = ObjectMapper.of(Noted.class);
-        byte[] nulls = Fields.merge(Fields.of("note", Values.NULL), Fields.of("rank", Values.NULL));
-        byte[] object = Fields.merge(nulls, Fields.of("weight", Values.ofLong(1)));
-        byte[] holder = Fields.of("box", Tag.RECORD.with(object));
-        ShareWriter afterRead = shareWith(object);
-        ShareWriter blind = shareWith(object);
-        ShareWriter updated = shareWith(object);
-        ShareWriter guarded = shareWith(holder);
-
-        Noted read = Objects.requireNonNull(mapper.get(afterRead, KEY));
-        mapper.put(afterRead, KEY, new Noted(read.note(), read.rank(), 2));
-        mapper.put(blind, KEY, new Noted(null, 0, 2));
-        mapper.update(
-                updated,
-                KEY,
-                Update.set("note", null)
-                        .andSet("weight", 2)
-                        .onlyIf("note", null)
-                        .onlyIf("rank", 0));
-        ObjectMapper.of(Holder.class)
-                .update(guarded, KEY, Update.set("box", read).onlyIf("box", new Noted(null, 0, 1)));
-
-        assertThat(mapper.encode(read)).isEqualTo(object);
-        for (ShareWriter edited : List.of(afterRead, blind, updated)) {
-            assertThat(edited.peek(KEY)).isEqualTo(Fields.merge(nulls, Fields.of("weight", Values.ofLong(2))));
-        }
-        assertThat(updated.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
-        assertThat(guarded.toPart(1).guards()).allMatch(guard -> guard.holdsFor(holder));
     }
 
     @Test
@@ -1079,33 +316,6 @@ class VersionsTest {
 
     record OldQuay(int weight, Map<OldStop, String> boxes) {}
 
-    private static final Quay QUAY =
-            new Quay(1, Map.of(new NewStop("Oslo", 1), "MSKU1", new NewStop("Oslo", 2), "TGHU2"));
-
-    @Test
-    void entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues() {
-        assertThat(edited(QUAY, OldQuay.class, quay -> quay)).isEqualTo(QUAY);
-        assertThat(edited(QUAY, OldQuay.class, quay -> new OldQuay(2, quay.boxes())))
-                .isEqualTo(new Quay(2, QUAY.boxes()));
-    }
-
-    @Test
-    void noneOfThemCanBeChangedOrRemoved() {
-        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> {
-            assertThat(quay.boxes()).containsValue("MSKU1");
-            return new OldQuay(1, Map.of(new OldStop("Oslo"), "CMAU3"));
-        }));
-        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of())));
-    }
-
-    @Test
-    void norCanAHiddenOneBeGivenTheValueThatIsShown() {
-        OldStop second = ObjectMapper.of(OldStop.class)
-                .decode(ObjectMapper.of(NewStop.class).encode(new NewStop("Oslo", 2)));
-
-        assertRefused(() -> edited(QUAY, OldQuay.class, quay -> new OldQuay(1, Map.of(second, "MSKU1"))));
-    }
-
     @Test
     void aKeyOfANestedMapThatWasReadElsewhereBringsItsOwnUnknownFields() {
         var source = new Quay(1, Map.of(new NewStop("Oslo", 3), "CMAU3"));
@@ -1118,43 +328,16 @@ class VersionsTest {
     }
 
     @Test
-    void anElementOrKeyThatIsEqualByItsIdAloneIsStillWritten() {
-        record Seal(String id, String state, @Nullable String sealer) {}
-        record OldSeal(String id, String state) {
-            @Override
-            public boolean equals(@Nullable Object other) {
-                return other instanceof OldSeal that && id.equals(that.id);
-            }
-
-            @Override
-            public int hashCode() {
-                return id.hashCode();
-            }
-        }
-        record Box(Set<Seal> seals, Map<Seal, Integer> checks) {}
-        record SealedBox(Set<OldSeal> seals, Map<OldSeal, Integer> checks) {}
-        var first = new Seal("s1", "intact", "Bob");
-        var stored = new Box(Set.of(first, new Seal("s2", "intact", null)), Map.of(first, 1));
-        var broken = new SealedBox(
-                Set.of(new OldSeal("s1", "broken"), new OldSeal("s2", "broken")),
-                Map.of(new OldSeal("s1", "broken"), 1));
-        var firstBroken = new Seal("s1", "broken", "Bob");
-        var alike = new Box(Set.of(first, new Seal("s1", "intact", "Eve")), Map.of());
-
-        assertThat(edited(stored, SealedBox.class, box -> broken))
-                .isEqualTo(new Box(Set.of(firstBroken, new Seal("s2", "broken", null)), Map.of(firstBroken, 1)));
-        assertRefused(() ->
-                edited(alike, SealedBox.class, box -> new SealedBox(Set.of(new OldSeal("s1", "broken")), Map.of())));
-    }
-
-    @Test
     void equalReadsShareTheirUnknownFieldsAndLetThemGoWithTheLastRecord() throws InterruptedException {
         record Scanned(String port, byte[] scan) {}
         byte[] object = ObjectMapper.of(Scanned.class).encode(new Scanned("Oslo", new byte[100_000]));
         ObjectMapper<OldStop> older = ObjectMapper.of(OldStop.class);
         List<OldStop> records = new ArrayList<>(List.of(older.decode(object), older.decode(object)));
-        var fields = new WeakReference<>(ReadRecords.hiddenFrom(records.get(0)));
-        assertThat(fields.refersTo(ReadRecords.hiddenFrom(records.get(1)))).isTrue();
+        var fields = new WeakReference<>(
+                Objects.requireNonNull(ReadRecords.originOf(records.get(0))).stored());
+        assertThat(fields.refersTo(Objects.requireNonNull(ReadRecords.originOf(records.get(1)))
+                        .stored()))
+                .isTrue();
 
         records.clear();
         for (int i = 0; i < 100 && !fields.refersTo(null); i++) {
@@ -1166,31 +349,242 @@ class VersionsTest {
         assertThat(fields.refersTo(null)).isTrue();
     }
 
+    @Test
+    void changingOneFieldSendsOnlyThatField() {
+        old.put(share, KEY, Records.with(read(), "weight", 2));
+
+        assertThat(share.toPart(1).writes())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Change.Patch.class,
+                        patch -> assertThat(patch.fields()).isEqualTo(Fields.of("weight", Values.ofLong(2))));
+    }
+
+    @Test
+    void aCopyWithAnotherFieldIsCheckedAsTheConstructorWould() {
+        record Load(long kg) {
+            Load {
+                Objects.checkIndex(kg, 100);
+            }
+        }
+
+        assertThat(Records.with(new Load(1), "kg", 2)).isEqualTo(new Load(2));
+        assertThatThrownBy(() -> Records.with(new Load(1), "kg", -1)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertRefused(() -> Records.with(new Load(1), "kg", "two"), "Load.kg");
+        assertRefused(() -> Records.with(new Load(1), "tons", 2), "[kg]");
+        assertRefused(() -> Records.with("text", "kg", 2), "no record");
+    }
+
+    @Test
+    void aPutIsBlindUnlessItHoldsANestedRecordThatWasBuilt() {
+        record Bound(OldStop next) {}
+        record Past(@Nullable OldStatus status, Set<OldStatus> history) {}
+
+        assertThat(putReads(Bound.class, new Bound(new OldStop("Hull")))).isTrue();
+        assertThat(putReads(Past.class, new Past(null, Set.of()))).isFalse();
+    }
+
+    @Test
+    void aBlindPutNamesItsNullFieldsAndSoRemovesThem() {
+        record Owned(int weight, @Nullable String owner) {}
+        ObjectMapper<Owned> mapper = ObjectMapper.of(Owned.class);
+        ShareWriter boxes = shareWith(mapper.encode(new Owned(1, "Acme")));
+
+        mapper.put(boxes, KEY, new Owned(2, null));
+
+        assertThat(boxes.toPart(1).writes()).singleElement().isInstanceOf(Write.Replace.class);
+        assertThat(boxes.peek(KEY)).isEqualTo(Fields.of("weight", Values.ofLong(2)));
+    }
+
+    @Test
+    void aRefusalNamesTheObjectAndItsUnknownFieldsAndRestsOnARead() {
+        record Bare(int weight) {}
+
+        assertRefused(
+                () -> ObjectMapper.of(Bare.class).put(share, KEY, new Bare(9)), "yard:container", "owner", "@Identity");
+        assertThat(share.hasRead(KEY)).isTrue();
+        assertThat(stored()).isEqualTo(STORED);
+    }
+
+    @Test
+    void anUnknownConstantIsReadAsItsStandInEverywhereOrNotAtAll() {
+        enum Strict {
+            LOADED
+        }
+        record Single(Strict status) {}
+        record Several(Set<Strict> history) {}
+        record Replacing(OldStatus status) {
+            Replacing {
+                status = status == OldStatus.UNKNOWN ? OldStatus.EMPTY : status;
+            }
+        }
+
+        assertThat(read().status()).isEqualTo(OldStatus.UNKNOWN);
+        assertThat(read().history()).containsOnly(OldStatus.LOADED, OldStatus.UNKNOWN);
+        assertThat(read().where()).containsOnlyKeys(OldStatus.LOADED, OldStatus.UNKNOWN);
+        assertRefused(() -> ObjectMapper.of(Single.class).get(share, KEY), "QUARANTINED", "UNKNOWN");
+        assertRefused(() -> ObjectMapper.of(Several.class).get(share, KEY), "QUARANTINED");
+        assertRefused(() -> ObjectMapper.of(Replacing.class).get(share, KEY), "constructor");
+    }
+
+    @Test
+    void aStandInIsStoredOnlyWhereItWasRead() {
+        record Leg(String id, Place from, Place to, List<Place> via) {}
+        record OldLeg(@Identity String id, OldPlace from, OldPlace to, List<OldPlace> via) {}
+        var stored = new Leg("a", Place.CUSTOMS, Place.RAIL, List.of(Place.RAIL, Place.YARD, Place.CUSTOMS));
+        ShareWriter legs = shareWith(ObjectMapper.of(Leg.class).encode(stored));
+        ObjectMapper<OldLeg> older = ObjectMapper.of(OldLeg.class);
+        OldLeg leg = Objects.requireNonNull(older.get(legs, KEY));
+
+        for (OldLeg moved : List.of(
+                new OldLeg("a", leg.to(), leg.from(), List.of()),
+                Records.with(leg, "from", leg.to()),
+                Records.with(leg, "via", leg.via().subList(1, 3)),
+                Records.with(
+                        leg,
+                        "via",
+                        List.of(leg.via().get(2), OldPlace.YARD, leg.via().get(0))))) {
+            assertRefused(() -> older.put(legs, KEY, moved), "OldPlace.UNKNOWN");
+            assertRefused(() -> older.overwrite(legs, KEY, moved), "OldPlace.UNKNOWN");
+        }
+        assertRefused(() -> older.update(legs, KEY, Update.set("from", leg.to())), "OldPlace.UNKNOWN");
+        assertRefused(() -> ObjectMapper.of(OldPlace.class).put(legs, Key.of("alone"), leg.to()), "OldPlace.UNKNOWN");
+        assertThat(edited(stored, OldLeg.class, read -> Records.with(read, "from", OldPlace.YARD)))
+                .isEqualTo(new Leg("a", Place.YARD, Place.RAIL, stored.via()));
+    }
+
+    @Test
+    void aProgramOfOneVersionStoresItsOwnUnknownAndCanStillMoveItLater() {
+        enum Own {
+            UNKNOWN
+        }
+        record Box(Own status) {}
+        ObjectMapper<Box> mapper = ObjectMapper.of(Box.class);
+        byte[] own = mapper.encode(new Box(Own.UNKNOWN));
+
+        mapper.get(share, KEY);
+
+        assertThat(mapper.encode(mapper.decode(own))).isEqualTo(own);
+        assertRefused(() -> mapper.encode(Records.asNew(new Box(Own.UNKNOWN))), "Own.UNKNOWN");
+    }
+
+    @Test
+    void aNestedRecordIsChangedByItsIdentityOrByACopyAndIsRefusedOtherwise() {
+        record Stop(@Identity String port) {}
+        record Tour(Stop next) {}
+        OldStop next = read().next();
+
+        assertRefused(() -> old.update(share, KEY, Update.set("next", new OldStop("Oslo"))), "berth");
+        ObjectMapper.of(Tour.class).update(share, KEY, Update.set("next", new Stop("Oslo")));
+        assertThat(stored()).isEqualTo(STORED);
+
+        old.update(share, KEY, Update.set("next", Records.with(next, "port", "Bergen")));
+        assertThat(stored().next()).isEqualTo(new NewStop("Bergen", 4));
+        old.update(share, KEY, Update.set("route", List.of(Records.asNew(new OldStop("Hull")), next)));
+        assertThat(stored().route()).containsExactly(new NewStop("Hull", 0), new NewStop("Oslo", 4));
+    }
+
+    @Test
+    void aConstructorThatRebuildsANestedRecordDoesNotStripIt() {
+        record Defensive(OldStop next) {
+            Defensive {
+                next = new OldStop(next.port().toUpperCase(Locale.ROOT));
+            }
+        }
+        ObjectMapper<Defensive> mapper = ObjectMapper.of(Defensive.class);
+        Defensive read = mapper.decode(Objects.requireNonNull(share.peek(KEY)));
+
+        assertRefused(() -> mapper.put(share, Key.of("other"), read), "berth");
+        assertRefused(() -> mapper.overwrite(shareWith(Fields.NONE), KEY, read), "berth");
+    }
+
+    @Test
+    void anIdentityIsComparedAsTheConstructorShowsIt() {
+        record Upper(@Identity String port) {
+            Upper {
+                port = port.toUpperCase(Locale.ROOT);
+            }
+        }
+
+        assertThat(edited(new NewStop("Oslo", 4), Upper.class, read -> new Upper("OSLO")))
+                .isEqualTo(new NewStop("OSLO", 4));
+    }
+
+    @Test
+    void elementsOrKeysThatWouldBeReadAsOneAreNotRead() {
+        record Calls(Set<NewStop> stops) {}
+        record OldCalls(Set<OldStop> stops) {}
+        var first = new NewStop("Oslo", 1);
+        var second = new NewStop("Oslo", 2);
+
+        assertRefused(() -> edited(new Calls(Set.of(first, second)), OldCalls.class, read -> read), "tell apart");
+        assertRefused(
+                () -> edited(new Quay(1, Map.of(first, "a", second, "b")), OldQuay.class, read -> read), "tell apart");
+    }
+
+    @Test
+    void aWidenedNumberKeepsItsScaleUntilItIsChanged() {
+        record Known(@Identity String port, int fee) {}
+        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
+        ObjectMapper.of(OldBill.class).update(bills, KEY, Update.set("fee", 5).andSet("extras", List.of(5)));
+
+        assertThat(ObjectMapper.of(Bill.class).get(bills, KEY)).isEqualTo(BILL);
+        assertThat(edited(BILL, OldBill.class, bill -> Records.with(bill, "fee", 6)))
+                .isEqualTo(new Bill(1, new BigDecimal(6), BILL.extras(), BILL.last()));
+        assertThat(edited(BILL.last(), Known.class, read -> new Known("Oslo", 5)))
+                .isEqualTo(BILL.last());
+        assertRefused(() -> edited(BILL.last(), OldCharge.class, read -> new OldCharge("Hull", 5)), "[fee]");
+        assertRefused(() -> edited(BILL, OldBill.class, bill -> Records.with(bill, "extras", List.of(6, 5))), "scale");
+    }
+
+    @Test
+    void soDoesANumberThatIsReadRoundedKeepItsDigits() {
+        record Exact(String id, double tilt, double far, long serial) {}
+        record Rough(@Identity String id, float tilt, float far, double serial) {}
+        var stored = new Exact("a", 0.1, 1e300, Long.MAX_VALUE - 1);
+
+        assertThat(edited(stored, Rough.class, read -> read)).isEqualTo(stored);
+        assertThat(edited(stored, Rough.class, read -> new Rough("a", 0.5f, read.far(), read.serial())))
+                .isEqualTo(new Exact("a", 0.5, 1e300, Long.MAX_VALUE - 1));
+    }
+
+    /** To a version that gives a missing field a default, a null is another value. */
+    @Test
+    void aStoredNullIsKeptUntilItsFieldIsChanged() {
+        record Noted(@Nullable String note, int rank, int weight) {}
+        record Holder(Noted box) {}
+        ObjectMapper<Noted> mapper = ObjectMapper.of(Noted.class);
+        byte[] nulls = Fields.merge(Fields.of("note", Values.NULL), Fields.of("rank", Values.NULL));
+        byte[] object = Fields.merge(nulls, Fields.of("weight", Values.ofLong(1)));
+        byte[] holder = Fields.of("box", Tag.RECORD.with(object));
+        ShareWriter copied = shareWith(object);
+        ShareWriter updated = shareWith(object);
+        ShareWriter guarded = shareWith(holder);
+
+        Noted read = Objects.requireNonNull(mapper.get(copied, KEY));
+        mapper.put(copied, KEY, Records.with(read, "weight", 2));
+        mapper.update(
+                updated,
+                KEY,
+                Update.set("note", null)
+                        .andSet("weight", 2)
+                        .onlyIf("note", null)
+                        .onlyIf("rank", 0));
+        ObjectMapper.of(Holder.class)
+                .update(guarded, KEY, Update.set("box", read).onlyIf("box", new Noted(null, 0, 1)));
+
+        assertRefused(() -> mapper.put(shareWith(object), KEY, new Noted(null, 0, 2)), "[note, rank]");
+        for (ShareWriter edited : List.of(copied, updated)) {
+            assertThat(edited.peek(KEY)).isEqualTo(Fields.merge(nulls, Fields.of("weight", Values.ofLong(2))));
+        }
+        assertThat(updated.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
+        assertThat(guarded.toPart(1).guards()).allMatch(guard -> guard.holdsFor(holder));
+    }
+
     private static <T> boolean putReads(Class<T> type, T value) {
         ShareWriter blind = shareWith(ObjectMapper.of(type).encode(value));
         ObjectMapper.of(type).put(blind, KEY, value);
         return blind.hasRead(KEY);
-    }
-
-    private static OldBox edited(@Nullable OldStatus status) {
-        return new OldBox(
-                1,
-                status,
-                new OldStop("Bergen"),
-                List.of(new OldStop("Hull"), new OldStop("Kiel"), new OldStop("Riga")),
-                Set.of(OldStatus.EMPTY),
-                Map.of(OldStatus.LOADED, new OldStop("Hull")));
-    }
-
-    private static NewBox afterEdit(NewStatus status) {
-        return new NewBox(
-                1,
-                "Harborline",
-                status,
-                new NewStop("Bergen", 4),
-                List.of(new NewStop("Hull", 0), new NewStop("Kiel", 2), new NewStop("Riga", 1)),
-                Set.of(NewStatus.EMPTY, NewStatus.QUARANTINED),
-                Map.of(NewStatus.LOADED, new NewStop("Hull", 1), NewStatus.QUARANTINED, new NewStop("Kiel", 2)));
     }
 
     private OldBox read() {

@@ -1,6 +1,8 @@
 package dev.hawser.testkit.guide;
 
-public record Container(String number, Status status, int weightKg) {
+import dev.hawser.Identity;
+
+public record Container(@Identity String number, Status status, int weightKg) {
     public enum Status {
         IN_YARD,
         ON_CRANE,

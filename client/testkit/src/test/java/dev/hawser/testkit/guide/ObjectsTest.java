@@ -3,9 +3,12 @@ package dev.hawser.testkit.guide;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
+import dev.hawser.Identity;
+import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
+import dev.hawser.Update;
 import dev.hawser.testkit.TestCluster;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -78,9 +81,9 @@ class ObjectsTest {
 
     @Test
     void ownersStayWithTheirBoxes() throws Exception {
-        record OldBox(String number, int weightKg) {}
+        record OldBox(@Identity String number, int weightKg) {}
 
-        record NewBox(String number, int weightKg, String owner) {
+        record NewBox(@Identity String number, int weightKg, String owner) {
             NewBox {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
             }
@@ -101,18 +104,19 @@ class ObjectsTest {
             slots.put(tx, "A-2", first);
         });
 
-        // An edit. This box was built, so it keeps the owner that is stored under A-1.
-        hawser.run(tx ->
-                slots.put(tx, "A-1", new OldBox(slots.require(tx, "A-1").number(), 9_000)));
+        // Two ways to change a field. Neither needs an identity.
+        hawser.run(tx -> slots.update(tx, "A-1", Update.set("weightKg", 9_000)));
+        hawser.run(tx -> slots.put(tx, "A-1", Records.with(slots.require(tx, "A-1"), "weightKg", 8_500)));
 
-        // A move with an edit. The box moves first, and is then edited where it has arrived.
+        // A move with a change. This box was built, and its identity says whose owner it gets.
         hawser.run(tx -> {
-            slots.moveTo(tx, "A-1", slots, "B-7");
-            slots.put(tx, "B-7", new OldBox(slots.require(tx, "B-7").number(), 8_000));
+            OldBox box = slots.require(tx, "A-1");
+            slots.delete(tx, "A-1");
+            slots.put(tx, "B-7", new OldBox(box.number(), 8_000));
         });
 
-        // Another box altogether, which must not get the owner of the one that was there.
-        hawser.run(tx -> slots.overwrite(tx, "A-2", new OldBox("TGHU3", 4_000)));
+        // Another box altogether, which does not get the owner of the one that was there.
+        hawser.run(tx -> slots.put(tx, "A-2", new OldBox("TGHU3", 4_000)));
 
         assertThat(newer.entries(hawser.snapshot()))
                 .containsExactly(

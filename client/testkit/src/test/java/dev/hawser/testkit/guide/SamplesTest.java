@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ConnectionState;
 import dev.hawser.EntryChange;
 import dev.hawser.Hawser;
+import dev.hawser.Identity;
 import dev.hawser.InDoubtException;
 import dev.hawser.Index;
 import dev.hawser.Outcome;
@@ -242,7 +243,7 @@ class SamplesTest {
 
     @Test
     void changingARecord() throws Exception {
-        record ContainerV2(String number, Status status, int weightKg, List<String> seals, String owner) {
+        record ContainerV2(@Identity String number, Status status, int weightKg, List<String> seals, String owner) {
             ContainerV2 {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
             }

@@ -170,7 +170,7 @@ class MapTest extends TwoProcesses {
         SharedMap<String, OldBox> target = berth.map("boxes", OldBox.class);
         them.run(tx -> {
             if (source.moveTo(tx, "a", target)) {
-                target.put(tx, "a", new OldBox(Status.LOADED));
+                target.update(tx, "a", Update.set("status", Status.LOADED));
             } else {
                 tx.awaitChange();
             }

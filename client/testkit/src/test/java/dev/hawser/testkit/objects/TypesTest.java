@@ -3,6 +3,8 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.MappingException;
+import dev.hawser.Records;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedSet;
 import dev.hawser.Snapshot;
@@ -61,7 +63,7 @@ class TypesTest extends TwoProcesses {
             assertThat(both).containsExactly(new OldJob.Lift("X"), new OldJob.Unknown());
             older.put(tx, "a", both.get(1));
             older.put(tx, "b", both.get(0));
-            older.put(tx, "c", new OldJob.Batch(both));
+            older.put(tx, "c", Records.asNew(new OldJob.Batch(both)));
         });
 
         assertThat(jobs().values(us.snapshot())).containsExactly(PAUSE, LIFT, new Job.Batch(List.of(LIFT, PAUSE)));
@@ -70,9 +72,13 @@ class TypesTest extends TwoProcesses {
     }
 
     @Test
-    void theSameRecordIsAnEditAndAnotherReplacesEvenInARace() throws Exception {
+    void aBuiltChoiceIsRefusedOverUnknownFieldsAndReplacesOtherwiseEvenInARace() throws Exception {
+        SharedMap<String, OldJob> older = yard.map("jobs", OldJob.class);
         us.run(tx -> jobs().put(tx, "a", LIFT));
-        us.run(tx -> yard.map("jobs", OldJob.class).put(tx, "a", new OldJob.Lift("Y")));
+        for (OldJob built : List.of(new OldJob.Lift("Y"), new OldJob.Batch(List.of()), new OldJob.Unknown())) {
+            assertThatThrownBy(() -> us.run(tx -> older.put(tx, "a", built))).isInstanceOf(MappingException.class);
+        }
+        us.run(tx -> older.put(tx, "a", Records.with(older.require(tx, "a"), "box", "Y")));
         assertThat(jobs().get(us.snapshot(), "a")).isEqualTo(new Job.Lift("Y", "north"));
 
         assertConflict(tx -> jobs().put(tx, "b", PAUSE), tx -> jobs().put(tx, "b", LIFT));

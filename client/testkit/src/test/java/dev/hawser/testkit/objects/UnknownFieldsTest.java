@@ -1,11 +1,18 @@
 package dev.hawser.testkit.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.DroppedFields;
+import dev.hawser.Identity;
+import dev.hawser.MappingException;
+import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +22,8 @@ class UnknownFieldsTest extends TwoProcesses {
     record NewBox(String number, int weight, @Nullable String hazmat) {}
 
     record OldBox(String number, int weight) {}
+
+    record KnownBox(@Identity String number, int weight) {}
 
     record NewSlot(@Nullable NewBox box) {}
 
@@ -80,24 +89,131 @@ class UnknownFieldsTest extends TwoProcesses {
     }
 
     @Test
-    void aBuiltRecordIsAnEditUnlessItOverwrites() throws Exception {
-        us.run(tx -> older(yard).put(tx, "a", new OldBox("X", 5)));
-        us.run(tx -> older(yard)
-                .put(tx, "a", new OldBox("X", older(yard).require(tx, "a").weight() + 1)));
-        assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("X", 6, "class 3"));
+    void aBuiltRecordIsRefusedUnlessItOverwrites() throws Exception {
+        assertRefused(tx -> older(yard).put(tx, "a", new OldBox("X", 5)));
 
         us.run(tx -> older(yard).overwrite(tx, "a", new OldBox("Z", 7)));
         assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("Z", 7, null));
     }
 
     @Test
+    void soIsOneInAnotherShareWhicheverWriteComesFirst() {
+        assertRefused(tx -> {
+            older(yard).delete(tx, "a");
+            older(berth).put(tx, "bay", new OldBox("X", 5));
+        });
+        assertRefused(tx -> {
+            berth.queue("gate", OldBox.class).append(tx, new OldBox("X", 5));
+            older(yard).ref("a").delete(tx);
+        });
+    }
+
+    @Test
+    void soIsOneThatIsRebuiltFromAnEarlierTransactionButNotANewOne() throws Exception {
+        OldBox taken = us.transact(tx -> older(yard).require(tx, "a"));
+
+        assertRefused(tx -> older(berth).put(tx, "bay", new OldBox(taken.number(), 5)));
+        us.run(tx -> older(berth).put(tx, "bay", Records.with(taken, "weight", 5)));
+        us.run(tx -> older(berth).put(tx, "deck", new OldBox("Z", 7)));
+
+        assertThat(newer(berth).values(us.snapshot()))
+                .containsExactly(new NewBox("X", 5, "class 3"), new NewBox("Z", 7, null));
+    }
+
+    @Test
+    void soIsOneOfNumbersAloneThatMayBeRebuiltFromOne() throws Exception {
+        record Job(long id, String crane) {}
+        record OldJob(long id) {}
+        record KnownJob(@Identity long id) {}
+        us.run(tx -> List.of(1, 2).forEach(id -> yard.queue("jobs", Job.class).append(tx, new Job(id, "north"))));
+        OldJob first = us.transact(yard.queue("jobs", OldJob.class)::take);
+        KnownJob second = us.transact(yard.queue("jobs", KnownJob.class)::take);
+
+        assertRefused(tx -> yard.queue("jobs", OldJob.class).append(tx, new OldJob(first.id())));
+        assertRefused(tx -> yard.queue("jobs", KnownJob.class).append(tx, new KnownJob(second.id())));
+        us.run(tx -> yard.queue("jobs", KnownJob.class).append(tx, new KnownJob(3)));
+    }
+
+    @Test
+    void rebuiltRecordsWithAnIdentityAreSwappedWithTheirOwnFields() throws Exception {
+        us.run(tx -> {
+            KnownBox first = known(yard).require(tx, "a");
+            known(yard).put(tx, "a", new KnownBox(known(yard).require(tx, "b").number(), 5));
+            known(yard).put(tx, "b", new KnownBox(first.number(), 6));
+        });
+        assertThat(newer(yard).values(us.snapshot()))
+                .containsExactly(new NewBox("Y", 5, null), new NewBox("X", 6, "class 3"));
+    }
+
+    @Test
+    void aKeyThatIsReusedForAnotherIdentityKeepsNothing() throws Exception {
+        us.run(tx -> known(yard).put(tx, "a", new KnownBox("Z", 7)));
+        assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("Z", 7, null));
+    }
+
+    @Test
+    void anIdentityThatNamesTwoDifferentRecordsSettlesNothing() throws Exception {
+        us.run(tx -> newer(berth).put(tx, "bay", new NewBox("X", 1, null)));
+
+        assertRefused(tx -> {
+            KnownBox planned = known(berth).require(tx, "bay");
+            known(yard).put(tx, "a", new KnownBox(planned.number(), 5));
+        });
+    }
+
+    @Test
     void aMoveToAnotherKeyCanBeFollowedByAnEdit() throws Exception {
         us.run(tx -> {
-            older(yard).delete(tx, "b");
-            older(yard).moveTo(tx, "a", older(yard), "b");
-            older(yard).put(tx, "b", new OldBox("X", 9));
+            known(yard).delete(tx, "b");
+            known(yard).moveTo(tx, "a", known(yard), "b");
+            known(yard).put(tx, "b", new KnownBox("X", 9));
         });
         assertThat(newer(yard).entries(us.snapshot())).containsOnly(Map.entry("b", new NewBox("X", 9, "class 3")));
+    }
+
+    @Test
+    void aBlindPutConflictsOnlyWithFieldsThatItDoesNotKnow() throws Exception {
+        assertNoConflict(
+                tx -> known(yard).put(tx, "b", new KnownBox("Y", 8)),
+                tx -> newer(yard).put(tx, "b", new NewBox("Y", 3, null)));
+        assertConflict(
+                tx -> known(yard).put(tx, "b", new KnownBox("Y", 9)),
+                tx -> newer(yard).put(tx, "b", new NewBox("Y", 4, "class 8")));
+
+        assertThat(us.<NewBox>transact(tx -> newer(yard).require(tx, "b"))).isEqualTo(new NewBox("Y", 9, "class 8"));
+    }
+
+    @Test
+    void aDroppedFieldIsDiscardedWithoutARead() throws Exception {
+        @DroppedFields("hazmat")
+        record Later(String number, int weight) {}
+
+        assertNoConflict(
+                tx -> yard.map("slots", Later.class).put(tx, "a", new Later("X", 5)),
+                tx -> newer(yard).put(tx, "a", new NewBox("X", 2, "class 8")));
+
+        assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("X", 5, null));
+    }
+
+    @Test
+    void aStandInIsNoKey() throws Exception {
+        enum Hazard {
+            UNKNOWN
+        }
+        record Labelled(Hazard hazmat) {}
+        Hazard read =
+                yard.map("slots", Labelled.class).require(us.snapshot(), "a").hazmat();
+
+        assertRefused(tx -> yard.set("seen", Hazard.class).add(tx, read));
+    }
+
+    private void assertRefused(Consumer<Transaction> body) {
+        assertThatThrownBy(() -> us.run(body)).isInstanceOf(MappingException.class);
+        assertThat(newer(yard).values(us.snapshot())).containsExactly(X, Y);
+    }
+
+    private static SharedMap<String, KnownBox> known(Share share) {
+        return share.map("slots", KnownBox.class);
     }
 
     private static SharedMap<String, NewBox> newer(Share share) {

@@ -95,10 +95,11 @@ class WrongTypesTest extends TwoProcesses {
         SharedMap<String, Ship> ships = yard.map("boxes", Ship.class);
 
         assertFails(tx -> ships.get(tx, "a"), "boxes/a", "[number, weight]", "[bays, name]");
-        assertFails(tx -> ships.put(tx, "a", new Ship("Ada", 9)), "boxes/a", "another type", "overwrite");
+        assertFails(tx -> ships.put(tx, "a", new Ship("Ada", 9)), "boxes/a", "[number, weight]", "overwrite");
         assertFails(tx -> ships.update(tx, "a", Update.set("bays", 9)), "boxes/a", "another type");
-        assertFails(tx -> yard.map("boxes", Customer.class).put(tx, "a", new Customer("A", "a@b")), "another type");
-        assertFails(tx -> yard.map("boxes", Invoice.class).put(tx, "a", new Invoice(1, "A")), "Invoice.number");
+        assertFails(tx -> yard.map("boxes", Customer.class).put(tx, "a", new Customer("A", "a@b")), "[number, weight]");
+        assertFails(tx -> yard.map("boxes", Invoice.class).put(tx, "a", new Invoice(1, "A")), "[weight]");
+        assertFails(tx -> yard.map("boxes", Invoice.class).update(tx, "a", Update.set("payer", "A")), "Invoice.number");
         assertFails(tx -> yard.map("boxes", String.class).get(tx, "a"), "boxes/a", "a record");
 
         us.run(tx -> ships.overwrite(tx, "a", new Ship("Ada", 9)));
@@ -113,8 +114,8 @@ class WrongTypesTest extends TwoProcesses {
         SharedMap<String, Newer> slots = yard.map("slots", Newer.class);
         us.run(tx -> List.of("a", "b").forEach(key -> slots.put(tx, key, new Newer(null, true))));
 
-        us.run(tx -> yard.map("slots", Declared.class).put(tx, "a", new Declared("X")));
-        us.run(tx -> yard.map("slots", Undeclared.class).put(tx, "b", new Undeclared("Y")));
+        us.run(tx -> yard.map("slots", Declared.class).update(tx, "a", Update.set("box", "X")));
+        us.run(tx -> yard.map("slots", Undeclared.class).update(tx, "b", Update.set("box", "Y")));
 
         assertThat(slots.values(us.snapshot())).containsExactly(new Newer("X", true), new Newer("Y", true));
     }

@@ -1,0 +1,58 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.kernel.bytes.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** Says what one value is being encoded for, which decides what happens to its stand-ins and to the records that the application built. */
+final class Encoding {
+    /** Is null if the bytes will not be stored. */
+    private final @Nullable Originals run;
+
+    private final boolean takesBuiltAsNew;
+    private int builtRecords;
+
+    private Encoding(@Nullable Originals run, boolean takesBuiltAsNew) {
+        this.run = run;
+        this.takesBuiltAsNew = takesBuiltAsNew;
+    }
+
+    static Encoding toCompare() {
+        return new Encoding(null, true);
+    }
+
+    static Encoding toPut(Originals run) {
+        return new Encoding(run, false);
+    }
+
+    static Encoding toOverwrite(Originals run) {
+        return new Encoding(run, true);
+    }
+
+    boolean isStored() {
+        return run != null;
+    }
+
+    /** Returns how many of the records so far were built by the application. */
+    int builtRecords() {
+        return builtRecords;
+    }
+
+    /** Returns the stored fields whose hidden parts a built record takes, or null if it is new. */
+    @Nullable
+    Slice sourceOf(RecordCodec type, Object built) {
+        builtRecords++;
+        return run == null || takesBuiltAsNew ? null : run.sourceOf(type, built);
+    }
+
+    /**
+     * Returns the encoding for a field of a record that was read, given what that field held. The record's constructor may have rebuilt
+     * the records in it, so those are never taken as new.
+     */
+    Encoding inside(Codec field, Slice stored) {
+        if (run == null) {
+            return this;
+        }
+        run.noteCarried(field, stored);
+        return takesBuiltAsNew ? toPut(run) : this;
+    }
+}

@@ -1,0 +1,186 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.MappingException;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one run of a transaction, whether a record that the application built may be stored. For one thread.
+ *
+ * <p>A built record may be a copy of any record of its type that the run has read, replaced or deleted, and a copy lacks the original's
+ * hidden parts. So it is stored only if its identity names the original, or if none of the possible originals has such parts. Place and
+ * likeness are never taken as evidence. A record that is removed after the built one was written is held to the same rule, since its
+ * values may have reached the application by another way.
+ */
+final class Originals {
+    private final Map<Class<?>, Family> families = new HashMap<>(2);
+
+    /** Objects that hide nothing. They matter only as rivals of one that does, so they are not looked into before such a one is met. */
+    private final List<Runnable> deferred = new ArrayList<>(0);
+
+    private boolean metHiddenParts;
+
+    /** An object's place in the run. */
+    record Place(ShareWriter share, Key key) {
+        /** Makes the run's outcome depend on the object, as a verdict has rested on it. */
+        void read() {
+            share.dependOn(key);
+        }
+
+        @Override
+        public String toString() {
+            return share.base().name() + ":" + CollectionKey.describe(key);
+        }
+    }
+
+    /**
+     * A stored record that the run has met.
+     *
+     * @param hidden the fields that a copy would lack
+     * @param place null if it was met inside a record that had been read earlier
+     */
+    private record Original(
+            RecordCodec type,
+            Slice fields,
+            ByteBuffer hidden,
+            @Nullable Place place) {
+        boolean hides() {
+            return hidden.hasRemaining();
+        }
+
+        void read() {
+            if (place != null) {
+                place.read();
+            }
+        }
+
+        MappingException refusal(RecordCodec built, String reason) {
+            read();
+            return built.refusal("may be a copy of the " + type.name() + (place == null ? "" : " in " + place)
+                    + ", and would lose what this version cannot see of its fields "
+                    + RecordCodec.namesIn(hidden.array())
+                    + ". " + reason);
+        }
+    }
+
+    /** What the run has done with the records of one type, or with all the choices of a sealed one. */
+    private static final class Family {
+        /** For each identity, the originals that differ in their hidden parts. Two are enough to know that there are several. */
+        final Map<ByteBuffer, List<Original>> byIdentity = new HashMap<>();
+
+        /** For each identity, the hidden parts that a built record was written with. Null stands for no identity. */
+        final Map<@Nullable ByteBuffer, ByteBuffer> written = new HashMap<>(2);
+
+        @Nullable
+        Original firstHiding;
+
+        @Nullable
+        Original firstHidingWithoutIdentity;
+    }
+
+    static Originals of(ShareWriter share) {
+        return share.run().get(Originals.class, Originals::new);
+    }
+
+    /** Notes stored records that hide nothing, given a way to visit them. */
+    void noteClean(Place place, Consumer<RecordVisitor> records) {
+        if (metHiddenParts) {
+            noteRead(place, records);
+        } else {
+            deferred.add(() -> noteRead(place, records));
+        }
+    }
+
+    /** Notes stored records that the run has read. */
+    void noteRead(@Nullable Place place, Consumer<RecordVisitor> records) {
+        note(place, records, false);
+    }
+
+    /** Notes stored records that are about to be replaced or deleted, and throws if an earlier write may have been a copy of one. */
+    void noteRemoved(Place place, Consumer<RecordVisitor> records) {
+        note(place, records, true);
+    }
+
+    /** Notes the records in a field of a record that was read at any time, and is being written. */
+    void noteCarried(Codec field, Slice stored) {
+        noteRead(null, visitor -> visitor.visitValue(field, stored));
+    }
+
+    /** Returns the stored fields whose hidden parts a built record takes, or null if it is new. Throws if that is not certain. */
+    @Nullable
+    Slice sourceOf(RecordCodec type, Object built) {
+        Family family = familyOf(type);
+        ByteBuffer identity = type.identityOf(built);
+        Original unidentified = identity == null ? family.firstHiding : family.firstHidingWithoutIdentity;
+        if (unidentified != null) {
+            throw unidentified.refusal(type, "No identity tells the two apart.");
+        }
+        List<Original> namesakes = identity == null ? List.of() : family.byIdentity.getOrDefault(identity, List.of());
+        for (Original original : namesakes) {
+            if (original.hides()) {
+                if (namesakes.size() > 1 || !original.type().type().equals(type.type())) {
+                    namesakes.forEach(Original::read);
+                    throw original.refusal(type, "Records that differ in those have the same identity.");
+                }
+                original.read();
+                family.written.putIfAbsent(identity, original.hidden());
+                return original.fields();
+            }
+        }
+        type.requireNoTrace(built, identity);
+        family.written.put(identity, RecordCodec.NOTHING_HIDDEN);
+        return null;
+    }
+
+    private void note(@Nullable Place place, Consumer<RecordVisitor> records, boolean removed) {
+        if (!metHiddenParts) {
+            metHiddenParts = true;
+            deferred.forEach(Runnable::run);
+            deferred.clear();
+        }
+        records.accept((type, fields) -> add(new Original(type, fields, type.hiddenIn(fields), place), removed));
+    }
+
+    private void add(Original original, boolean removed) {
+        RecordCodec type = original.type();
+        Family family = familyOf(type);
+        ByteBuffer identity = type.identityIn(original.fields());
+        if (identity != null) {
+            List<Original> namesakes = family.byIdentity.computeIfAbsent(identity, any -> new ArrayList<>(1));
+            if (namesakes.size() < 2
+                    && namesakes.stream().noneMatch(other -> other.hidden().equals(original.hidden()))) {
+                namesakes.add(original);
+            }
+        }
+        if (!original.hides()) {
+            return;
+        }
+        family.firstHiding = Objects.requireNonNullElse(family.firstHiding, original);
+        if (identity == null) {
+            family.firstHidingWithoutIdentity = Objects.requireNonNullElse(family.firstHidingWithoutIdentity, original);
+        }
+        boolean mayBeCopied = identity == null
+                ? !family.written.isEmpty()
+                : family.written.containsKey(null)
+                        || !family.written
+                                .getOrDefault(identity, original.hidden())
+                                .equals(original.hidden());
+        if (removed && mayBeCopied) {
+            throw original.refusal(type, "This transaction wrote the one before it removed the other.");
+        }
+    }
+
+    private Family familyOf(RecordCodec type) {
+        return families.computeIfAbsent(type.family(), any -> new Family());
+    }
+}

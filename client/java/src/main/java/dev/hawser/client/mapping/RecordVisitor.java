@@ -1,0 +1,40 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.client.values.Tag;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+
+/** Is told of each record in what is stored, at any depth. */
+interface RecordVisitor {
+    void visit(RecordCodec type, Slice fields);
+
+    /** Visits the records in a value. It passes over what is damaged, since to write over that is the only way to repair it. */
+    default void visitValue(Codec codec, Slice stored) {
+        try {
+            codec.anyLeaf(stored, (leaf, part) -> {
+                if (leaf instanceof FieldsCodec choices && Tag.RECORD.marks(part)) {
+                    visitFields(choices, Tag.RECORD.payload(part));
+                }
+                return false;
+            });
+        } catch (MalformedException damaged) {
+            // Nothing can have been read from it, and so nothing copied.
+        }
+    }
+
+    /** Visits the record that has these fields, and those inside it. */
+    default void visitFields(FieldsCodec codec, Slice fields) {
+        RecordCodec type = codec.recordIn(fields);
+        if (type == null) {
+            return;
+        }
+        visit(type, fields);
+        FieldCursor cursor = new FieldCursor(fields);
+        for (Component component : type.components()) {
+            Slice value = cursor.advanceTo(component.storedName());
+            if (value != null) {
+                visitValue(component.codec(), value);
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.hawser.testkit.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Hawser;
+import dev.hawser.Identity;
+import dev.hawser.MappingException;
+import dev.hawser.testkit.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/**
+ * An old program moves, swaps and rebuilds at random in one yard, and a new program does the same in an equal one. Each edit by the old
+ * one must throw, or leave the yards equal. The property {@code hawser.edits.seeds} says how many yards are tried.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RandomEditsTest {
+    private static final int SEEDS = Integer.getInteger("hawser.edits.seeds", 12);
+    private static final int EDITS_PER_SEED = 40;
+
+    interface Newer {
+        enum Status {
+            EMPTY,
+            LOADED,
+            HELD,
+            DAMAGED
+        }
+
+        record Seal(String id, int state, @Nullable String sealer) {}
+
+        sealed interface Job {
+            record Lift(String id, int state, @Nullable String crane) implements Job {}
+
+            record Scan(String id, int state) implements Job {}
+        }
+
+        record Box(
+                String id,
+                int state,
+                Status status,
+                Job job,
+                Seal seal,
+                Optional<Seal> spare,
+                List<Seal> used,
+                Set<Seal> loose,
+                Map<Seal, Integer> checks,
+                @Nullable String owner) {}
+    }
+
+    interface Plain {
+        enum Status {
+            EMPTY,
+            LOADED,
+            UNKNOWN
+        }
+
+        record Seal(String id, int state) {}
+
+        sealed interface Job {
+            record Lift(String id, int state) implements Job {}
+
+            record Unknown() implements Job {}
+        }
+
+        record Box(
+                String id,
+                int state,
+                Status status,
+                Job job,
+                Seal seal,
+                Optional<Seal> spare,
+                List<Seal> used,
+                Set<Seal> loose,
+                Map<Seal, Integer> checks) {}
+    }
+
+    interface Identified {
+        record Seal(@Identity String id, int state) {}
+
+        sealed interface Job {
+            record Lift(@Identity String id, int state) implements Job {}
+
+            record Unknown() implements Job {}
+        }
+
+        record Box(
+                @Identity String id,
+                int state,
+                Plain.Status status,
+                Job job,
+                Seal seal,
+                Optional<Seal> spare,
+                List<Seal> used,
+                Set<Seal> loose,
+                Map<Seal, Integer> checks) {}
+    }
+
+    private final TestCluster cluster = TestCluster.start();
+    private final Hawser hawser = cluster.connect();
+
+    @AfterAll
+    void stop() {
+        hawser.close();
+        cluster.close();
+    }
+
+    @Test
+    void withoutIdentitiesRebuiltRecordsAreRefusedWhereTheyCouldLoseSomething() throws Exception {
+        assertThat(shareOfRebuildingEditsThatCommit(Plain.Box.class)).isBetween(0.02, 0.6);
+    }
+
+    @Test
+    void withIdentitiesMostOfThemCommit() throws Exception {
+        assertThat(shareOfRebuildingEditsThatCommit(Identified.Box.class)).isGreaterThan(0.6);
+    }
+
+    private double shareOfRebuildingEditsThatCommit(Class<?> oldType) throws Exception {
+        String name = oldType.getEnclosingClass().getSimpleName();
+        int rebuilding = 0;
+        int refused = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var older = new RandomEditor(hawser, name + "-old", "yard" + seed, oldType);
+            var judge = new RandomEditor(hawser, name + "-old", "yard" + seed, Newer.Box.class);
+            var newer = new RandomEditor(hawser, name + "-new", "yard" + seed, Newer.Box.class);
+            var random = new Random(seed);
+            List<Newer.Box> boxes =
+                    random.ints(8).mapToObj(RandomEditsTest::box).toList();
+            judge.stock(boxes);
+            newer.stock(boxes);
+            for (int edit = 0; edit < EDITS_PER_SEED; edit++) {
+                long choices = random.nextLong();
+                String where = "seed " + seed + ", edit " + edit;
+                try {
+                    older.edit(choices);
+                    newer.edit(choices);
+                } catch (MappingException refusal) {
+                    assertThat(older.mayBeRefused())
+                            .as("%s: %s", where, refusal)
+                            .isTrue();
+                    refused++;
+                }
+                rebuilding += older.mayBeRefused() ? 1 : 0;
+                assertThat(judge.contents()).as(where).isEqualTo(newer.contents());
+            }
+        }
+        System.out.printf(
+                "%s: %d edits, %d with a built record or a stand-in, %d refused%n",
+                name, SEEDS * EDITS_PER_SEED, rebuilding, refused);
+        return 1 - (double) refused / rebuilding;
+    }
+
+    private static Newer.Box box(int seed) {
+        var random = new Random(seed);
+        String id = "box" + seed;
+        return new Newer.Box(
+                id,
+                0,
+                Newer.Status.values()[random.nextInt(random.nextInt(3) == 0 ? 4 : 2)],
+                random.nextInt(6) == 0 ? new Newer.Job.Scan(id, 0) : new Newer.Job.Lift(id, 0, sometimes(random)),
+                seal(random),
+                Optional.of(seal(random)),
+                List.of(seal(random), seal(random)),
+                Set.of(seal(random), seal(random)),
+                Map.of(seal(random), 1),
+                sometimes(random));
+    }
+
+    private static Newer.Seal seal(Random random) {
+        return new Newer.Seal("seal" + random.nextLong(), 0, sometimes(random));
+    }
+
+    private static @Nullable String sometimes(Random random) {
+        return random.nextBoolean() ? "only the new version knows " + random.nextInt(1_000) : null;
+    }
+}
