@@ -28,14 +28,7 @@ logs 3 "Another server with the id 3"
 power_off 3
 whole
 
-step "Force it"
-lose_majority 4 2 3
-says "accept-data-loss" hawser force-rejoin
-hawser force-rejoin --accept-data-loss
-set_up 5 c
-enable 5
-ready 5
-hawser remove 3
-whole
+step "The force is gone"
+says "hawser recover" hawser force-rejoin --accept-data-loss
 
 end_load

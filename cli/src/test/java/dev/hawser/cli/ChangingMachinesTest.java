@@ -12,7 +12,6 @@ import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.testkit.TestCluster;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ChangingMachinesTest {
@@ -114,12 +113,10 @@ class ChangingMachinesTest {
     }
 
     @Test
-    void statusNamesWhatIsMissingAndForceRejoinGoesOnWithoutIt() {
+    void statusNamesWhatIsMissingAndSaysToRecover() {
         try (var cluster = TestCluster.start(plan)) {
-            Set<Long> confirmed;
             try (var tellers = new Tellers(cluster.connect(), 3)) {
                 tellers.finishWithoutFailures();
-                confirmed = tellers.confirmed();
             }
             assertThat(hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded())
                     .contains("All is well");
@@ -135,14 +132,11 @@ class ChangingMachinesTest {
             Ran status = hawser("status", "-c", cluster.addresses());
             assertThat(status.exitStatus()).isEqualTo(3);
             assertThat(status.output())
-                    .contains("group 1 has no majority", "start servers [3]", "unavailable: branch/0");
-            assertThat(hawser("force-rejoin", "-c", cluster.addresses()).failed())
-                    .contains("--accept-data-loss");
-
-            hawser("force-rejoin", "-c", cluster.addresses(), "--accept-data-loss")
-                    .succeeded();
-
-            assertThat(Tellers.audit(cluster.connect())).isEqualTo(confirmed);
+                    .contains(
+                            "group 1 has no majority", "start servers [3]", "unavailable: branch/0", "hawser recover");
+            assertThat(hawser("force-rejoin", "-c", cluster.addresses(), "--accept-data-loss")
+                            .failed())
+                    .contains("has been removed", "hawser recover");
         }
     }
 }

@@ -54,7 +54,7 @@ class DamagedLogsTest {
     }
 
     @Test
-    void serversThatAllDroppedLogStopAndSaySoUntilTheOperatorAcceptsTheLoss(@TempDir Path folder) throws Exception {
+    void serversThatAllDroppedLogStopAndSaySo(@TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, plan)) {
             byte[] mark = new byte[300];
             Arrays.fill(mark, (byte) 'x');
@@ -79,13 +79,7 @@ class DamagedLogsTest {
             }
             Ran status = hawser("status", "-c", cluster.addresses());
             assertThat(status.exitStatus()).isEqualTo(3);
-            assertThat(status.output()).contains("group 1 stays stopped", "commits may be lost", "force-rejoin");
-
-            hawser("force-rejoin", "-c", cluster.addresses(), "--accept-data-loss")
-                    .succeeded();
-
-            hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
-            assertThat(readCounter(cluster)).isEqualTo(ADDS);
+            assertThat(status.output()).contains("group 1 stays stopped", "commits may be lost", "hawser recover");
         }
     }
 

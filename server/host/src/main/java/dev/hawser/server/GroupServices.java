@@ -3,7 +3,6 @@ package dev.hawser.server;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
-import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -58,11 +57,6 @@ record GroupServices(
         }
 
         @Override
-        public void onForced() {
-            machine.onForced();
-        }
-
-        @Override
         public void close() {
             machine.close();
         }
@@ -90,16 +84,6 @@ record GroupServices(
         }
 
         @Override
-        public boolean awaitsDirectory() {
-            return store.awaitsDirectory();
-        }
-
-        @Override
-        public void learnAfresh(Shares shares, long version, int term) {
-            store.learnAfresh(shares, version, term);
-        }
-
-        @Override
         public void learn(Shares shares) {
             store.learn(shares);
         }
@@ -107,16 +91,6 @@ record GroupServices(
         @Override
         public List<ShareEntry> pursueMoves() {
             return store.pursueMoves();
-        }
-
-        @Override
-        public List<RecallMoves> movesLostBy(Shares shares) {
-            return store.movesLostBy(shares);
-        }
-
-        @Override
-        public List<Integer> deletionsLostBy(Shares shares) {
-            return store.deletionsLostBy(shares);
         }
 
         @Override

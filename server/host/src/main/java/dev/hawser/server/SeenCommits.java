@@ -15,7 +15,7 @@ import java.util.Map;
 /**
  * Notices a group that has started from old disks, however long ago. Leaders announce how far they have committed, and every server
  * remembers that. It takes the word of another leader only once that one has said that it lacks nothing. A leader that does lack
- * something stops its group, unless an operator has accepted the loss. It runs on the control loop.
+ * something stops its group. It runs on the control loop.
  */
 final class SeenCommits {
     private final Control control;

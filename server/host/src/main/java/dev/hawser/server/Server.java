@@ -9,21 +9,18 @@ import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
-import dev.hawser.server.admin.ForceOrders;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
-import dev.hawser.server.directory.Outage;
+import dev.hawser.server.directory.PastForces;
 import dev.hawser.server.directory.Secret;
-import dev.hawser.server.directory.copy.Changeover;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.directory.copy.Heartbeats;
-import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
@@ -86,7 +83,6 @@ public final class Server {
     private final Heartbeats heartbeats;
     private final Membership membership;
     private final Survey survey;
-    private final ForceOrders forceOrders;
     private final Witnesses witnesses;
     private final Deletions deletions;
     private final Placer placer;
@@ -106,8 +102,7 @@ public final class Server {
     private volatile boolean ready;
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
-    private Server(ServerSettings settings, World world, Authenticator authenticator, @Nullable Changeover changeover)
-            throws IOException {
+    private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         settings.requireInOrder();
         Member self = settings.self();
         heap = new Heap(
@@ -139,8 +134,7 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        forceOrders = new ForceOrders(control, courier);
-        catalog = new ServerCatalog(control, clock, new Admin(control, forceOrders, chores, survey), deletions);
+        catalog = new ServerCatalog(control, clock, new Admin(control, chores, survey), deletions);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
@@ -160,10 +154,6 @@ public final class Server {
                 heap,
                 world.meters());
         ReplicaHost host = self.store() ? openLogs(settings, world) : null;
-        if (host != null && changeover != null) {
-            host.forget(changeover.givenUp());
-            changeover.finish(world.disk());
-        }
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
@@ -193,9 +183,6 @@ public final class Server {
         copy.onReplaced(this::restartGateway);
         // A replica may be in the middle of applying the version that has shown the fork.
         copy.onFork(() -> loop.execute(this::stopServing));
-        if (replicas != null) {
-            copy.onForced(replicas::recallLostMoves);
-        }
     }
 
     /**
@@ -225,6 +212,9 @@ public final class Server {
     public static Server start(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         var file = new DirectoryFile(world.disk());
         Directory saved = file.load();
+        if (saved != null) {
+            PastForces.requireFinished(world.disk().list(), saved);
+        }
         FolderLabel label = FolderLabel.read(world.disk());
         long cluster = saved != null ? saved.cluster() : label != null ? label.cluster() : 0;
         if (cluster != 0) {
@@ -234,11 +224,8 @@ public final class Server {
         if (saved != null) {
             file.raiseFormat(saved);
         }
-        Changeover changeover = saved != null && settings.self().store()
-                ? Changeover.begin(world.disk(), settings.self().id(), saved)
-                : null;
-        var server = new Server(settings, world, authenticator, changeover);
-        server.loop.execute(() -> server.run(changeover == null ? saved : changeover.forced()));
+        var server = new Server(settings, world, authenticator);
+        server.loop.execute(() -> server.run(saved));
         return server;
     }
 
@@ -302,9 +289,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
-                timekeeper,
-                forceOrders,
-                this::forceRejoin);
+                timekeeper);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         control.copy().onSaved(directory -> reconcile());
         if (saved != null) {
@@ -439,13 +424,6 @@ public final class Server {
         return failure != null ? failure : timekeeper.saveFailure();
     }
 
-    private void forceRejoin(int gateway, Outage outage) {
-        courier.send(Mailbox.ofServer(gateway), new ToServer.ForceConfirmed(outage));
-        if (replicas != null) {
-            replicas.forceRejoin(outage);
-        }
-    }
-
     private CompletableFuture<ServerReport> askForReports() {
         List<CompletableFuture<ReplicaReport>> ofReplicas = replicas == null ? List.of() : replicas.reports();
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
@@ -454,7 +432,6 @@ public final class Server {
         Placer.Report placement = placer.report();
         String memoryShortage = replicaLimit.shortage();
         Problem fork = control.copy().fork();
-        LeftBehind leftBehind = control.copy().leftBehind();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(
                         ofGateway,
@@ -463,7 +440,6 @@ public final class Server {
                                 isReady(),
                                 control.copy().version(),
                                 fork == null ? null : fork.text(),
-                                leftBehind,
                                 diskFailure(),
                                 diskHangs,
                                 memoryShortage,

@@ -1,8 +1,6 @@
 package dev.hawser.server;
 
-import dev.hawser.server.admin.ForceOrders;
 import dev.hawser.server.admin.Survey;
-import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
@@ -12,7 +10,6 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
-import java.util.function.BiConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
@@ -25,9 +22,7 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
-        Timekeeper timekeeper,
-        ForceOrders forceOrders,
-        BiConsumer<Integer, Outage> forceRejoin)
+        Timekeeper timekeeper)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -91,10 +86,6 @@ record ServerMailbox(
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {
             survey.onReport(from, report);
-        } else if (message instanceof ToServer.ForceRejoin order) {
-            forceRejoin.accept(from, order.outage());
-        } else if (message instanceof ToServer.ForceConfirmed confirmed) {
-            forceOrders.onConfirmed(confirmed.outage());
         }
     }
 }

@@ -12,12 +12,6 @@ public interface ReplicaHost {
     List<Integer> groupsOnDisk();
 
     /**
-     * Removes all that the disk has of these groups, as if it had been replaced, and blocks until that is durable. It must come before any
-     * other change. A group that is started under such a number may be another one.
-     */
-    void forget(List<Integer> groups) throws IOException;
-
-    /**
      * Starts this server's replica of a group, from the disk if it has data there. Called on the given loop; the
      * machine hears nothing within the call.
      *

@@ -94,7 +94,7 @@ class DamageTest {
     }
 
     @Test
-    void aMajorityThatDroppedLogStopsTheGroupAndForcingItKeepsTheBestLog() {
+    void aMajorityThatDroppedLogStopsTheGroup() {
         var cluster = Cluster.of(3);
         cluster.commit(10);
         cluster.runMillis(100);
@@ -103,17 +103,10 @@ class DamageTest {
         cluster.nodes().forEach(Node::restart);
         cluster.runMillis(20_000);
         assertThat(cluster.leader(0)).isEmpty();
-
-        // The damaged replicas could outvote the sound one, if they did not wait for it.
-        cluster.node(3).loop().pauseFor(2_000_000);
-        cluster.forceAll();
-
-        cluster.commit(1);
-        cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
     }
 
     @Test
-    void aForcedGroupGoesOnWithoutAMissingReplicaThoughTheOthersDroppedLog() {
+    void aGroupStaysStoppedWithoutAMissingReplicaIfAnotherDroppedLog() {
         var cluster = Cluster.of(3);
         cluster.commit(10);
         cluster.runMillis(100);
@@ -121,11 +114,9 @@ class DamageTest {
         damageLogHalfway(cluster.node(1));
         List<Node> left = List.of(cluster.node(1), cluster.node(2));
         left.forEach(Node::restart);
-        cluster.runMillis(1_000);
+        cluster.runMillis(20_000);
 
-        cluster.force(0, left);
-
-        cluster.commit(1);
+        assertThat(cluster.leader(0)).isEmpty();
     }
 
     @Test

@@ -135,6 +135,7 @@ class LostFilesTest {
         cluster.runMillis(1_000);
         List<MemoryDisk> whole =
                 cluster.nodes().stream().map(node -> node.disk().copy()).toList();
+        Position last = cluster.awaitLeader().replica().last();
         for (Node node : cluster.nodes()) {
             node.crash();
             remove(node, CHECKPOINTS);
@@ -154,9 +155,8 @@ class LostFilesTest {
             node.start();
         }
         cluster.runMillis(1_000);
-        cluster.forceAll();
 
-        cluster.commit(1);
+        assertThat(cluster.nodes()).allMatch(node -> !node.replica().last().isBefore(last));
     }
 
     @Test
@@ -245,8 +245,8 @@ class LostFilesTest {
     }
 
     @Test
-    void aRestartedReplicaKeepsTheCommitsThatAForcedGroupLost() {
-        var cluster = forcedWithoutServerOne();
+    void aRestartedReplicaKeepsTheCommitsThatARolledBackGroupLost() {
+        var cluster = rolledBackWithoutServerOne();
 
         cluster.node(1).start();
         cluster.runMillis(3_000);
@@ -255,8 +255,8 @@ class LostFilesTest {
     }
 
     @Test
-    void aCheckpointDoesNotReplaceTheCommitsThatAForcedGroupLost() {
-        var cluster = forcedWithoutServerOne();
+    void aCheckpointDoesNotReplaceTheCommitsThatARolledBackGroupLost() {
+        var cluster = rolledBackWithoutServerOne();
         // Neither the beginning of the leader's term nor its log now tells where the two histories part.
         cluster.commit(300);
         cluster.node(2).replica().handOver(3);
@@ -271,68 +271,11 @@ class LostFilesTest {
         assertThat(cluster.node(1).disk().namesLike(CHECKPOINTS)).isEmpty();
     }
 
-    @Test
-    void aForcedGroupDoesNotUseATermOfTheHistoryThatItLost() {
-        var cluster = Cluster.of(3);
-        // Server 1 has all of the first term, and never hears of the second.
-        cluster.node(1).crash();
-        int kept = cluster.committed();
-        cluster.commit(10);
-        cluster.runMillis(1_000);
-        cluster.node(3).crash();
-        cluster.node(2).restartWith(new MemoryDisk());
-        cluster.node(1).start();
-        cluster.runMillis(100);
-        cluster.history(0).giveUpAfter(kept);
-        cluster.force(1, 2);
-        cluster.commit(20);
-
-        cluster.node(3).start();
-        cluster.runMillis(3_000);
-
-        assertThat(cluster.node(3).status().role()).isEqualTo(Role.STOPPED);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void aSecondForceThatOnlyAnEmptyReplicaObeysDoesNotUseALostTerm(int seed) {
-        var cluster = new Cluster(seed, 3, 3, 1, ReplicationSettings.tiny()).start();
-        cluster.commit(5);
-        for (int force = 0; force < 3; force++) {
-            cluster.runMillis(2_000);
-            // The leader is only cut off, so it keeps its vote and has no use for the order.
-            Node cutOff = cluster.awaitLeader();
-            Node wiped = cluster.node(cutOff.id() % 3 + 1);
-            Node absent = cluster.node(wiped.id() % 3 + 1);
-            cluster.network().isolate(cutOff.id());
-            cluster.runMillis(3_000);
-            int kept = cluster.committed();
-            cluster.commit(10);
-            cluster.runMillis(1_000);
-            absent.crash();
-            wiped.restartWith(new MemoryDisk());
-            cluster.network().heal();
-            cluster.runMillis(100);
-            cluster.history(0).giveUpAfter(kept);
-            cutOff.replica().forceRejoin(cutOff.replica().reach(), Position.START);
-            wiped.replica().forceRejoin(cutOff.replica().reach(), Position.START);
-            cluster.commit(20);
-
-            absent.start();
-            cluster.runMillis(3_000);
-
-            assertThat(absent.status().role()).isEqualTo(Role.STOPPED);
-            absent.restartWith(new MemoryDisk());
-            cluster.awaitCaughtUp(absent.id());
-        }
-    }
-
     /** Server 1 is not told of its removal, so its log still has both as voters. */
     @Test
-    void aSoleVotersPredecessorDoesNotGoOnWithItsEmptyDiskWithoutAForce() {
+    void aSoleVotersPredecessorDoesNotGoOnWithItsEmptyDisk() {
         var cluster = new Cluster(1, 2, 1, 1, ReplicationSettings.tiny()).start();
         cluster.moveTo(0, List.of(2));
-        int kept = cluster.committed();
         cluster.commit(5);
         cluster.node(1).restart();
         cluster.node(2).restartWith(new MemoryDisk());
@@ -340,14 +283,10 @@ class LostFilesTest {
         cluster.runMillis(10_000);
 
         assertThat(cluster.leader(0)).isEmpty();
-        cluster.history(0).giveUpAfter(kept);
-        cluster.forceAll();
-        cluster.moveTo(0, List.of(2));
-        cluster.commit(1);
     }
 
     @Test
-    void aSoleVotersMoveNeedsNoForceAfterALossOfPowerAtAnyMoment() {
+    void aSoleVotersMoveGoesOnAfterALossOfPowerAtAnyMoment() {
         for (int millis = 0; millis < 150; millis++) {
             var cluster = new Cluster(millis, 2, 1, 1, ReplicationSettings.tiny()).start();
             cluster.node(2).restartWith(new MemoryDisk());
@@ -362,53 +301,6 @@ class LostFilesTest {
             cluster.moveTo(0, List.of(2));
             cluster.commit(1);
         }
-    }
-
-    /** The order has only the term of the best log. Server 1 has heard of a far later one, and has no entry of it. */
-    @Test
-    void aForceDoesNotUseALostTermThatFollowsOneWhichNoSurveyedLogShows() {
-        var cluster = Cluster.of(3);
-        cluster.commit(5);
-        cluster.runMillis(200);
-        int kept = cluster.committed();
-        cluster.network().drop(packet -> true);
-        for (int force = 0; force < 3; force++) {
-            cluster.node(2).restart();
-            cluster.runMillis(2_000);
-            cluster.force(2);
-            cluster.runMillis(100);
-        }
-        cluster.network().heal();
-        cluster.network().isolate(1);
-        cluster.commit(1);
-        Node first = cluster.awaitLeader();
-        cluster.network().heal();
-        cluster.network().drop(packet -> packet.to() == 1 && !(packet.message() instanceof Message.Vote));
-        cluster.await(
-                "server 1 to hear of the term",
-                () -> cluster.node(1).status().term() == first.status().term());
-        cluster.network().isolate(1);
-        Node absent = cluster.node(5 - first.id());
-        cluster.await("the next term", () -> {
-            first.replica().handOver(absent.id());
-            return absent.ledger().isLeading();
-        });
-        cluster.commit(10);
-        cluster.runMillis(200);
-        int lostTerm = absent.status().term();
-        absent.crash();
-        first.restartWith(new MemoryDisk());
-        cluster.runMillis(100);
-        cluster.history(0).giveUpAfter(kept);
-        cluster.network().heal();
-
-        cluster.force(1, first.id());
-        cluster.commit(20);
-        absent.start();
-        cluster.runMillis(3_000);
-
-        assertThat(cluster.awaitLeader().status().term()).isGreaterThan(lostTerm);
-        assertThat(absent.status().role()).isEqualTo(Role.STOPPED);
     }
 
     @Test
@@ -466,19 +358,21 @@ class LostFilesTest {
         assertThat(node.disk().sizeBytes()).isLessThan(32L * checkpointLogBytes);
     }
 
-    /** Servers 1 and 2 commit. Then 1 is down and 2 has an empty disk, and the operator gives up those commits. */
-    private static Cluster forcedWithoutServerOne() {
+    /** All disks are rolled back, and the group goes on. Server 1 is then down, and has its true disk again. */
+    private static Cluster rolledBackWithoutServerOne() {
         var cluster = Cluster.of(3);
-        cluster.node(3).crash();
+        List<MemoryDisk> old =
+                cluster.nodes().stream().map(node -> node.disk().copy()).toList();
         int kept = cluster.committed();
         cluster.commit(10);
         cluster.runMillis(1_000);
-        cluster.node(1).crash();
-        cluster.node(2).restartWith(new MemoryDisk());
-        cluster.node(3).start();
-        cluster.runMillis(100);
+        MemoryDisk whole = cluster.node(1).disk().copy();
+        cluster.nodes().forEach(node -> node.restartWith(old.get(node.id() - 1)));
         cluster.history(0).giveUpAfter(kept);
-        cluster.force(2, 3);
+        cluster.commit(1);
+        cluster.runMillis(200);
+        cluster.node(1).restartWith(whole);
+        cluster.node(1).crash();
         cluster.commit(1);
         return cluster;
     }

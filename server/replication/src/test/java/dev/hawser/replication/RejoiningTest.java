@@ -1,7 +1,6 @@
 package dev.hawser.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus.Role;
@@ -10,7 +9,6 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -219,13 +217,15 @@ class RejoiningTest {
     }
 
     @Test
-    void anOperatorCanStartAMajorityWithoutTheLastReplica() {
+    void aRestartedMajorityWaitsForTheLastReplicaHoweverLong() {
         cluster.commit(10);
         cluster.node(3).crash();
         cluster.node(1).restart();
         cluster.node(2).restart();
 
-        cluster.force(1, 2);
+        cluster.runMillis(60_000);
+        assertThat(cluster.leader(0)).isEmpty();
+        cluster.node(3).start();
 
         cluster.commit(1);
     }
@@ -243,47 +243,9 @@ class RejoiningTest {
     }
 
     @Test
-    void aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce() {
-        for (int i = 0; i < 3; i++) {
-            cluster.nodes().forEach(Node::restart);
-            cluster.commit(1);
-        }
-        ReplicaStatus settled = cluster.awaitLeader().status();
-        cluster.setFloor(new Position(settled.term(), settled.appliedIndex()));
-        cluster.history(0).giveUp();
-        cluster.nodes().forEach(node -> node.restartWith(new MemoryDisk()));
-        cluster.runMillis(1_000);
-        cluster.forceAll();
-        cluster.commit(1);
-        cluster.runMillis(200);
-
-        cluster.node(1).restart();
-        cluster.node(2).restart();
-        cluster.node(3).restartWith(new MemoryDisk());
-
-        cluster.commit(1);
-    }
-
-    @Test
-    void aReplicaWithCommitsThatAForcedGroupLostStops() {
-        cluster.network().isolate(3);
-        cluster.commit(10);
-        cluster.network().heal();
-        cluster.network().isolate(1);
-        cluster.node(2).restartWith(new MemoryDisk());
-        // The survey cannot reach server 1 either.
-        Reach surveyed = cluster.node(3).replica().reach();
-        List.of(2, 3).forEach(server -> cluster.node(server).replica().forceRejoin(surveyed, Position.START));
-        assertThatThrownBy(() -> cluster.runMillis(6_000)).hasMessageContaining("commands held by the new leader");
-
-        cluster.network().heal();
-
-        cluster.await("server 1 to stop", () -> cluster.node(1).status().role() == Role.STOPPED);
-    }
-
-    @Test
-    void aWipedReplicaTakesALogThatIsLongerThanItsLimitAndNotKnownToBeCommitted() {
+    void aRolledBackReplicaTakesALogThatIsLongerThanItsLimitAndNotKnownToBeCommitted() {
         var pair = Cluster.of(2);
+        MemoryDisk old = pair.node(2).disk().copy();
         for (int i = 0; i < 3; i++) {
             pair.nodes().forEach(Node::restart);
             pair.nodes().forEach(node -> node.backgroundLoop().kill());
@@ -291,10 +253,7 @@ class RejoiningTest {
         }
 
         pair.node(1).restart();
-        pair.node(2).restartWith(new MemoryDisk());
-        pair.runMillis(1_000);
-        // One of two voters may have gone on alone, so this takes an order, which must lose nothing here.
-        pair.forceAll();
+        pair.node(2).restartWith(old);
 
         pair.commit(1);
     }

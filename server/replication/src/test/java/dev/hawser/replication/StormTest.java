@@ -28,24 +28,12 @@ class StormTest {
 
     @Test
     void noConfirmedCommandIsLostWhileAServerRunsBesideItsStandIn() {
-        runSeeds(seed -> (seed % 2 == 0 ? new Storm(seed) : new Storm(seed).focused()).withTwins());
-    }
-
-    @Test
-    void noConfirmedCommandIsLostIfOnlySoundReplicasAreForced() {
-        runSeeds(seed -> seed % 2 == 0
-                ? new Storm(seed).withForces()
-                : new Storm(seed).withForces().withTwins());
-    }
-
-    @Test
-    void noConfirmedCommandIsLostIfSoundReplicasAreForcedWhileAnotherRunsTwice() {
-        runSeeds(seed -> new Storm(seed).withForcesBesideTwins());
+        runSeeds(seed -> new Storm(seed).withTwins());
     }
 
     @Test
     void soItIsUnderAFewKindsOfFault() {
-        runSeeds(seed -> new Storm(seed).focused().withForcesBesideTwins());
+        runSeeds(seed -> new Storm(seed).focused().withTwins());
     }
 
     private static void runSeeds(LongFunction<Storm> storms) {

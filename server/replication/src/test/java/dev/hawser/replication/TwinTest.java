@@ -122,41 +122,7 @@ class TwinTest {
     }
 
     @Test
-    void aForcedRunThatWasReplacedBeforeItsAdmissionElectsNobody() {
-        replaceAForcedRun();
-
-        split(2, 1);
-        cluster.commit(5);
-        cluster.runMillis(8_000);
-
-        assertThat(cluster.node(2).status().leader()).isZero();
-    }
-
-    @Test
-    void aLeaderDoesNotCountTheAcknowledgementsOfSuchARun() {
-        replaceAForcedRun();
-        cluster.runMillis(4_000);
-        int before = cluster.committed();
-
-        split(1, 2);
-        cluster.node(1).propose(0, 20);
-        cluster.runMillis(500);
-
-        assertThat(cluster.committed()).isEqualTo(before);
-    }
-
-    @Test
-    void suchARunElectsNobodyAfterALaterOutage() {
-        assertItElectsNobodyAfterAnOutage(() -> {});
-    }
-
-    @Test
-    void suchARunElectsNobodyAfterASecondForce() {
-        assertItElectsNobodyAfterAnOutage(cluster::forceAll);
-    }
-
-    @Test
-    void aForcedReplicaThatNeverHeardOfTheStandInDoesNotElectTheReplacedRun() {
+    void aRestartedReplicaThatNeverHeardOfTheStandInDoesNotElectTheReplacedRun() {
         // Server 2 votes for the stand-in's leader, but gets no entries.
         cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
         replace(3);
@@ -165,8 +131,6 @@ class TwinTest {
         cluster.commit(5);
         cluster.network().heal();
         split(2, 1);
-
-        cluster.force(2);
 
         cluster.runMillis(12_000);
         assertThat(cluster.node(2).status().leader()).isZero();
@@ -177,97 +141,12 @@ class TwinTest {
     }
 
     @Test
-    void anOldOrderDoesNotCompleteAnAdmissionThatAStaleLeaderHasBegun() {
-        cluster.node(3).restart();
-        // It hears the leader, so the order waits.
-        cluster.network().drop(packet -> packet.from() == 3);
-        cluster.runMillis(300);
-        cluster.force(3);
-        cluster.network().heal();
-        long wakeMicros = cluster.scheduler().nowMicros() + FROZEN_MICROS;
+    void aReplacedRunElectsNobodyAfterALaterOutage() {
         replace(3);
         cluster.awaitCaughtUp(3);
-        cluster.await("the twin to be about to wake", () -> cluster.scheduler().nowMicros() > wakeMicros - 100_000);
-
-        split(1, 2);
-        cluster.await("the other side to elect", () -> cluster.awaitLeader().id() != 1);
-        cluster.commit(5);
-        cluster.runMillis(12_000);
-
-        assertThat(cluster.node(1).status().leader()).isZero();
-    }
-
-    @Test
-    void aRunThatWasFrozenWithAnOrderToForceItElectsNobodyBesideItsStandIn() {
-        cluster.node(3).restart();
-        cluster.network().isolate(3);
-        cluster.runMillis(100);
-        cluster.forceAll();
-        cluster.runMillis(100);
-        cluster.network().heal();
-        replace(3);
-        cluster.awaitCaughtUp(3);
-
-        split(2, 1);
-        cluster.commit(5);
-        cluster.runMillis(12_000);
-
-        assertThat(cluster.node(2).status().leader()).isZero();
-    }
-
-    /** Server 2 has the order, but all agree on a leader first. It gets no entries, and so never learns of the stand-in. */
-    @Test
-    void anOrderDoesNotStrikeAfterItsReplicaHasHelpedToElectALeader() {
-        cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
-        cluster.network().drop(packet -> packet.touches(1) && packet.touches(2));
-        replace(3);
-        cluster.node(1).restart();
-        cluster.node(2).restart();
-        cluster.runMillis(1_000);
-        cluster.forceAll();
-        cluster.runMillis(50);
-        cluster.network().heal();
-        cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
-        cluster.await("server 2 to vote", () -> cluster.node(1).status().leader() == 1);
-        cluster.network().heal();
-
-        split(2, 1);
-        cluster.commit(5);
-        cluster.runMillis(12_000);
-
-        assertThat(cluster.node(2).status().leader()).isZero();
-    }
-
-    @Test
-    void aRunFromAHistoryThatWasGivenUpElectsNobody() {
-        cluster.commit(20);
-        replace(3);
-        cluster.node(1).restartWith(new MemoryDisk());
-        cluster.node(2).restartWith(new MemoryDisk());
-        cluster.history(0).giveUp();
-        cluster.runMillis(100);
-        cluster.forceAll();
-        cluster.commit(1);
-        cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
-        assertThat(cluster.awaitLeader().id()).isEqualTo(1);
-
-        split(2, 1);
-        cluster.commit(5);
-        cluster.await("the twin to wake", () -> cluster.scheduler().nowMicros() > FROZEN_MICROS + 500_000);
-        cluster.runMillis(4_000);
-        cluster.network().leadToTwin(Set.of());
-        cluster.network().heal();
-
-        cluster.commit(1);
-        cluster.awaitCaughtUp(2);
-    }
-
-    private void assertItElectsNobodyAfterAnOutage(Runnable duringTheOutage) {
-        replaceAForcedRun();
         cluster.network().isolate(1);
         cluster.network().isolate(2);
         cluster.runMillis(1_000);
-        duringTheOutage.run();
         cluster.network().heal();
         cluster.commit(1);
         cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
@@ -278,17 +157,6 @@ class TwinTest {
         cluster.runMillis(8_000);
 
         assertThat(cluster.node(besideTwin).status().leader()).isZero();
-    }
-
-    /** The group is forced while server 3 is cut off, and that one then freezes. */
-    private void replaceAForcedRun() {
-        cluster.node(3).restart();
-        cluster.network().isolate(3);
-        cluster.forceAll();
-        cluster.await("the force", () -> cluster.node(3).status().role() == ReplicaStatus.Role.FOLLOWER);
-        cluster.network().heal();
-        replace(3);
-        cluster.awaitCaughtUp(3);
     }
 
     private Node replace(int server) {

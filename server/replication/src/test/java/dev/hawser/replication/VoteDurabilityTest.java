@@ -44,7 +44,6 @@ class VoteDurabilityTest {
         assertThat(voter.isUp()).as("the voter's power is on").isFalse();
     }
 
-    /** A gap of many terms is taken for a force, after which nobody asks what the group has lost. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void theTermDoesNotRiseWhileADiskHangs(int hung) {

@@ -5,7 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.List;
 
 /**
- * How far somebody has followed a group's history. A group that is forced, or whose disks are all put back, uses the indexes that it
+ * How far somebody has followed a group's history. A group whose disks are all put back uses the indexes that it
  * has lost again, but in another era. So its leader can tell whether a copy holds anything that the group no longer has.
  *
  * @param era a random number that a leader logs when it takes office, or 0 for a bookmark that stands before everything

@@ -20,7 +20,7 @@ public record Problem(Code code, String text) {
         UNAVAILABLE,
         /** This gateway cannot serve now, but another may. */
         TRY_ELSEWHERE,
-        /** The process's copies hold something that the cluster has lost, by a force or because its disks were put back. */
+        /** The process's copies hold something that the cluster has lost, because its disks were put back. */
         LOST_HISTORY
     }
 

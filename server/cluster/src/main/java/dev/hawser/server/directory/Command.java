@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +103,8 @@ public sealed interface Command extends Message {
     }
 
     /**
-     * Takes over a leader's own copy, if the log has nothing as new: when the cluster is founded, and after an operator
-     * has forced group 0 to go on without its latest entries.
+     * Takes over a leader's own copy, if the log has nothing as new: when the cluster is founded, and if group 0 has
+     * started from old disks.
      */
     record Adopt(DirectoryState adopted) implements Command {
         @Override
@@ -119,24 +120,16 @@ public sealed interface Command extends Message {
         }
     }
 
-    /**
-     * Comes before all other changes of a leader. See {@link History}.
-     *
-     * @param forces how many forces there have been, with any that an operator has ordered of the leader's replica
-     */
-    record BeginEra(long era, int term, int forces, int idsToSkip) implements Command {
+    /** Comes before all other changes of a leader. See {@link History}. */
+    record BeginEra(long era) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.with(state.directory().beginningEra(era, term, forces, idsToSkip));
+            return state.with(state.directory().with(state.directory().history().nextIn(era)));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40)
-                    .writeLong(era)
-                    .writeVarint(term)
-                    .writeVarint(forces)
-                    .writeVarint(idsToSkip);
+            out.writeByte(41).writeLong(era);
         }
     }
 
@@ -549,108 +542,16 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** A group's leader has told the directory of all moves that it has lost in so many forces. */
-    record NoteHeard(int group, int forces) implements Command {
+    /** A command that only old logs hold. See {@link PastForces}. */
+    record Retired(UnaryOperator<DirectoryState> replay) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.directory().history().forces() == forces
-                            && state.layout().unheardGroups().contains(group)
-                    ? state.with(state.layout().group(group).withUnheard(false))
-                    : state;
+            return replay.apply(state);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(27).writeVarint(group).writeVarint(forces);
-        }
-    }
-
-    /**
-     * A group's leader tells the directory of moves that its log has, and that a force has hidden from the directory.
-     *
-     * @param moves how many moves have ended, which left the share in {@code group}
-     * @param movingTo where the next one goes, or 0
-     */
-    record RecallMoves(int share, int teller, int moves, int group, int movingTo) implements Command {
-        /** A group that the directory has lost may have numbered later moves, of which other groups keep notes. */
-        private static final int SKIPPED_MOVES = 1_000;
-
-        /** Tells whether the entry lacks any of this. Without a force it lacks at most the end of the move that is under way. */
-        public boolean isNewsTo(ShareEntry entry) {
-            boolean isSealedForAnother = moves == entry.moves()
-                    && teller == entry.group()
-                    && teller == group
-                    && movingTo != 0
-                    && movingTo != entry.movingTo();
-            return !entry.deleting() && (moves > entry.moves() || isSealedForAnother);
-        }
-
-        /**
-         * A group that has been heard is believed only if the entry names it. Any other may keep a copy that was given up. News of a move
-         * to a lost group waits until all groups have been heard, as the share may have gone on from there to one of them.
-         */
-        public boolean changes(Directory directory) {
-            ShareEntry entry = directory.shares().get(share);
-            return entry != null
-                    && isNewsTo(entry)
-                    && (!namesLostGroup(directory)
-                            || directory.layout().unheardGroups().isEmpty())
-                    && (teller == entry.group()
-                            || teller == entry.movingTo()
-                            || directory.layout().unheardGroups().contains(teller));
-        }
-
-        @Override
-        public DirectoryState applyTo(DirectoryState state) {
-            Directory directory = state.directory();
-            ShareEntry entry = directory.shares().get(share);
-            if (entry == null || !changes(directory)) {
-                return state;
-            }
-            // A teller whose log lacks the move that has left the share with it looks for the latest sealed copy.
-            ShareEntry next = namesLostGroup(directory)
-                    ? entry.placed(teller, moves + SKIPPED_MOVES, 0)
-                    : entry.placed(group, moves, movingTo);
-            return state.with(directory.with(directory.shares().with(next)));
-        }
-
-        private boolean namesLostGroup(Directory directory) {
-            return Math.max(group, movingTo) > directory.layout().groupCount();
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(28).writeVarint(share).writeVarint(teller).writeVarint(moves);
-            out.writeVarint(group).writeVarint(movingTo);
-        }
-    }
-
-    /**
-     * A store that a force has left behind says where the lost versions had moved the replicas of a group. That counts only until the group
-     * has been heard, as it has then gone on where the forced directory has it.
-     *
-     * @param holders the servers that the entry names as such, which may have joined in the lost versions
-     */
-    record RecallReplicas(int forces, GroupEntry lost, List<Member> holders) implements Command {
-        @Override
-        public DirectoryState applyTo(DirectoryState state) {
-            Layout layout = state.layout();
-            if (state.directory().history().forces() != forces
-                    || !layout.unheardGroups().contains(lost.number())
-                    || !lost.hasMovedOnFrom(layout.group(lost.number()))
-                    || lost.holders().stream().anyMatch(layout::isRemoved)) {
-                return state;
-            }
-            for (Member holder : holders) {
-                layout = layout.server(holder.id()) == null ? layout.register(holder) : layout;
-            }
-            return state.with(layout.with(layout.group(lost.number()).placedAs(lost)));
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            lost.write(out.writeByte(30).writeVarint(forces));
-            out.writeList(holders, Member::write);
+            throw new UnsupportedOperationException("a retired command is never logged again");
         }
     }
 
@@ -680,11 +581,9 @@ public sealed interface Command extends Message {
             case 21 -> new FinishDelete(in.readInt());
             case 22 -> new AskDelete(in.readInt(), in.readVarint());
             case 23 -> new CallOffDelete(in.readInt());
-            case 27 -> new NoteHeard(in.readInt(), in.readInt());
-            case 28 -> new RecallMoves(in.readInt(), in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 29 -> new HoldShares();
-            case 30 -> new RecallReplicas(in.readInt(), GroupEntry.read(in), in.readList(Member::read));
-            case 40 -> new BeginEra(in.readLong(), in.readInt(), in.readInt(), in.readInt());
+            case 27, 28, 30, 40 -> PastForces.read(kind, in);
+            case 41 -> new BeginEra(in.readLong());
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());
             case 58 -> new RecallFences(in.readVarint(), in.readInt());

@@ -54,19 +54,11 @@ public record Directory(
 
     /** Returns the same contents as a later version. */
     Directory renumbered() {
-        return new Directory(cluster, secret, placement, history.next(), provenance, layout, shares);
+        return with(history.next());
     }
 
-    /**
-     * Returns the version with which a leader begins its era. After a force it skips ids for shares, since the versions that were lost may
-     * have given some out, and groups may still hold objects under those.
-     */
-    Directory beginningEra(long era, int term, int forces, int idsToSkip) {
-        History next = history.nextIn(era, term, forces);
-        return next.forces() > history.forces()
-                ? new Directory(
-                        cluster, secret, placement, next, provenance, layout.afterForce(), shares.skipping(idsToSkip))
-                : new Directory(cluster, secret, placement, next, provenance, layout, shares);
+    Directory with(History next) {
+        return new Directory(cluster, secret, placement, next, provenance, layout, shares);
     }
 
     Directory with(Provenance next) {

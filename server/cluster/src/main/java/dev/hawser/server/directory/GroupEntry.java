@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param holders the servers that run a replica
  * @param unstarted the founders of an added group that have never started its replica. Each says so before it does. Such a run cannot
  *     have forgotten a vote, so a majority of them can start the group without the others
- * @param unheard whether the directory has been forced, and the group has yet to tell it of the moves of shares that it may have lost
+ * @param unheard it is true only while the records of {@link PastForces} are replayed
  */
 public record GroupEntry(
         int number,
@@ -63,47 +63,6 @@ public record GroupEntry(
     /** Tells whether the voters may differ from those wanted. */
     public boolean isMoving() {
         return !holders.equals(wanted);
-    }
-
-    /** Tells whether the layout, which may be of another history, has this very group. */
-    public boolean isKnownTo(Layout other) {
-        return number <= other.groupCount() && other.group(number).addedIn == addedIn;
-    }
-
-    /** Tells whether that layout has the group on the same servers by the same move, or has only added holders since the same floor. */
-    public boolean isPlacedAlikeIn(Layout other) {
-        if (!isKnownTo(other)) {
-            return false;
-        }
-        GroupEntry there = other.group(number);
-        return (there.move == move && there.holders.equals(holders))
-                || (there.floor.equals(floor) && there.holders.containsAll(holders));
-    }
-
-    /**
-     * Tells whether this is the same group as the other, and its replicas may have moved further. The count of moves does not show that, as
-     * a forced directory may have ordered some that no leader has begun.
-     */
-    boolean hasMovedOnFrom(GroupEntry other) {
-        return addedIn == other.addedIn
-                && (other.floor.isBefore(floor) || (other.floor.equals(floor) && !other.holders.containsAll(holders)));
-    }
-
-    /** Takes the place that the group had in versions which a force has lost. */
-    GroupEntry placedAs(GroupEntry lost) {
-        return new GroupEntry(
-                number,
-                founders,
-                bornAfter,
-                addedIn,
-                lost.floor,
-                lost.preferredLeader,
-                lost.move,
-                lost.wanted,
-                lost.holders,
-                without(union(leaving, holders), lost.holders),
-                unstarted,
-                unheard);
     }
 
     GroupEntry preferring(int leader) {
@@ -180,22 +139,6 @@ public record GroupEntry(
                 unheard);
     }
 
-    GroupEntry withUnheard(boolean isUnheard) {
-        return new GroupEntry(
-                number,
-                founders,
-                bornAfter,
-                addedIn,
-                floor,
-                preferredLeader,
-                move,
-                wanted,
-                holders,
-                leaving,
-                unstarted,
-                isUnheard);
-    }
-
     void write(ByteWriter out) {
         floor.write(out.writeVarint(number)
                 .writeInts(founders)
@@ -225,14 +168,14 @@ public record GroupEntry(
                 in.readBoolean());
     }
 
-    private static List<Integer> union(List<Integer> first, List<Integer> second) {
+    static List<Integer> union(List<Integer> first, List<Integer> second) {
         return Stream.concat(first.stream(), second.stream())
                 .distinct()
                 .sorted()
                 .toList();
     }
 
-    private static List<Integer> without(List<Integer> servers, List<Integer> unwanted) {
+    static List<Integer> without(List<Integer> servers, List<Integer> unwanted) {
         return servers.stream().filter(server -> !unwanted.contains(server)).toList();
     }
 }

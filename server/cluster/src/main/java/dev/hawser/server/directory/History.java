@@ -3,16 +3,14 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.Eras;
 
 /**
- * How a version of the directory came about. If group 0 goes on without some of its versions, by a force or on old disks, it makes others
+ * How a version of the directory came about. If group 0 goes on without some of its versions, on old disks, it makes others
  * with the same numbers. There are then two histories, in which one id may stand for different shares, so they must never mix.
  *
  * @param eras each leader of group 0 has begun one, with a version of its own
- * @param forces how often an operator has forced group 0
- * @param term group 0's term when the present era began
+ * @param forces like {@code term}, it is changed only by the records of {@link PastForces}
  */
 public record History(long version, Eras eras, int forces, int term) {
     static final History FOUNDED = new History(1, Eras.NONE, 0, 0);
@@ -30,8 +28,7 @@ public record History(long version, Eras eras, int forces, int term) {
         AHEAD,
         /** They have parted, and it is the other that has been given up or has lost something. */
         BEATEN,
-        /** They have parted, and an operator has forced the other to go on. */
-        FORCED,
+
         /** They have parted, and this one may be the one that has lost something. */
         RIVAL
     }
@@ -40,7 +37,7 @@ public record History(long version, Eras eras, int forces, int term) {
         return new Bookmark(Directory.GROUP, eras.at(version), version);
     }
 
-    /** Returns the version as a number that also rises across a force, after which versions are used again. */
+    /** Returns the version as the groups' logs have it, in which it also rises across {@linkplain PastForces past forces}. */
     public long risingVersion() {
         return ((long) forces << VERSION_BITS) + version;
     }
@@ -66,7 +63,7 @@ public record History(long version, Eras eras, int forces, int term) {
         } else if (other.holds(bookmark())) {
             return Relation.AHEAD;
         } else if (forces != other.forces) {
-            return forces > other.forces ? Relation.BEATEN : Relation.FORCED;
+            return forces > other.forces ? Relation.BEATEN : Relation.RIVAL;
         }
         return hasOutlasted(other) ? Relation.BEATEN : Relation.RIVAL;
     }
@@ -87,11 +84,8 @@ public record History(long version, Eras eras, int forces, int term) {
         return new History(version + 1, eras, forces, term);
     }
 
-    /** The replicas that knew of a force may all have restarted, so it also counts if only the terms that it has skipped show it. */
-    History nextIn(long era, int nextTerm, int knownForces) {
-        int shownForces = nextTerm - term >= Replica.TELLING_TERMS ? forces + 1 : forces;
-        return new History(
-                version + 1, eras.begin(era, version + 1, MAX_ERAS), Math.max(shownForces, knownForces), nextTerm);
+    History nextIn(long era) {
+        return new History(version + 1, eras.begin(era, version + 1, MAX_ERAS), forces, term);
     }
 
     public void write(ByteWriter out) {

@@ -114,7 +114,7 @@ public final class Shares {
         return revision;
     }
 
-    /** Returns the ids of all shares that have ever been deleted. Their groups have logged that. Those that a force has skipped count too. */
+    /** Returns the ids of all shares that have ever been deleted. Their groups have logged that.  */
     public IdRanges deleted() {
         return deleted;
     }

@@ -3,7 +3,6 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
-import java.util.List;
 
 /**
  * Names one order, and says what the cluster was like when it was given. {@link Orders} says what it is for.
@@ -11,9 +10,8 @@ import java.util.List;
  * @param id a random number
  * @param version the directory's version then
  * @param expiry the cluster time after which the directory's leader no longer takes the order
- * @param outages for an order to force groups, which cannot go through the directory, the replicas that it is meant for
  */
-public record Ticket(long id, long version, long expiry, List<Outage> outages) {
+public record Ticket(long id, long version, long expiry) {
     public Slice encode() {
         var out = new ByteWriter();
         write(out);
@@ -29,10 +27,12 @@ public record Ticket(long id, long version, long expiry, List<Outage> outages) {
     }
 
     void write(ByteWriter out) {
-        out.writeLong(id).writeVarint(version).writeVarint(expiry).writeList(outages, Outage::write);
+        out.writeLong(id).writeVarint(version).writeVarint(expiry).writeVarint(0);
     }
 
     static Ticket read(ByteReader in) {
-        return new Ticket(in.readLong(), in.readVarint(), in.readVarint(), in.readList(Outage::read));
+        var ticket = new Ticket(in.readLong(), in.readVarint(), in.readVarint());
+        PastForces.skipOutages(in);
+        return ticket;
     }
 }

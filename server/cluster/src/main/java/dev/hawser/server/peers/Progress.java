@@ -4,7 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
 
-/** How far the leader of a term had committed its group's log. The term shows whether the group has been forced since. */
+/** How far the leader of a term had committed its group's log.  */
 public record Progress(int term, Bookmark bookmark) {
 
     public void write(ByteWriter out) {

@@ -8,7 +8,6 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.History;
-import dev.hawser.server.directory.Outage;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import java.util.List;
@@ -143,22 +142,6 @@ public sealed interface ToServer extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(7).writeLong(request).writeString(json);
-        }
-    }
-
-    /** Passes on an operator's order. */
-    record ForceRejoin(Outage outage) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            outage.write(out.writeByte(8));
-        }
-    }
-
-    /** Answers {@code ForceRejoin}, whether or not the replica obeys. */
-    record ForceConfirmed(Outage outage) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            outage.write(out.writeByte(56));
         }
     }
 
@@ -379,7 +362,6 @@ public sealed interface ToServer extends Message {
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
             case 6 -> new AskReport(in.readLong());
             case 7 -> new Report(in.readLong(), in.readString());
-            case 8 -> new ForceRejoin(Outage.read(in));
             case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
             case 11 -> new Loaded(Load.read(in));
@@ -393,7 +375,6 @@ public sealed interface ToServer extends Message {
             case 52 -> new AskCommitted(in.readVarint());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
-            case 56 -> new ForceConfirmed(Outage.read(in));
             case 57 -> new Kept(Progress.read(in), Progress.read(in));
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
             case 71 -> new AskClock(in.readLong());

@@ -25,9 +25,6 @@ public record SharePiece(
         long through,
         boolean sealed,
         byte[] data) {
-    public SharePiece ofMove(int other) {
-        return new SharePiece(share, other, cutAt, since, number, last, through, sealed, data);
-    }
 
     public void write(ByteWriter out) {
         cutAt.write(out.writeVarint(share).writeVarint(move));

@@ -2,6 +2,8 @@ package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +61,12 @@ class OrdersTest {
     }
 
     @Test
-    void aForcedDirectoryCannotSayThatAFounderHasNeverStarted() {
+    void aDirectoryThatWasOnceForcedCannotSayThatAFounderHasNeverStarted() {
         apply(new Command.GrowTo(4));
-        apply(new Command.BeginEra(1, 1, 0, 0));
+        apply(oldBeginEra(1, 1, 0));
         assertThat(apply(new Command.StartFirst(3, 1))).isNull();
 
-        apply(new Command.BeginEra(3, 2, 1, 100));
+        apply(oldBeginEra(3, 2, 1));
 
         assertThat(apply(new Command.StartFirst(4, 1))).isNotNull();
     }
@@ -76,7 +78,7 @@ class OrdersTest {
     }
 
     private Command.Ordered order(String subject, Command command) {
-        return new Command.Ordered(new Ticket(++lastId, state.directory().version(), 0, List.of()), subject, command);
+        return new Command.Ordered(new Ticket(++lastId, state.directory().version(), 0), subject, command);
     }
 
     private @Nullable Problem apply(Command command) {
@@ -86,5 +88,15 @@ class OrdersTest {
         } catch (Refusal refusal) {
             return refusal.problem();
         }
+    }
+
+    private static Command oldBeginEra(long era, int term, int forces) {
+        var out = new ByteWriter()
+                .writeByte(40)
+                .writeLong(era)
+                .writeVarint(term)
+                .writeVarint(forces)
+                .writeVarint(100);
+        return Command.read(new ByteReader(out.toArray()));
     }
 }

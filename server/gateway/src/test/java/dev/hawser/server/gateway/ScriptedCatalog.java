@@ -225,7 +225,7 @@ final class ScriptedCatalog implements Catalog {
     public void admin(String command, String arguments, Confirmation confirmation, Loop loop, Answer<String> answer) {
         lastArguments = new WeakReference<>(arguments);
         if (givesTickets && confirmation.ticket() == null) {
-            confirmation.ask().accept(new Ticket(1, 1, Long.MAX_VALUE, List.of()));
+            confirmation.ask().accept(new Ticket(1, 1, Long.MAX_VALUE));
         } else {
             answer.on(loop).accept("{}");
         }

@@ -7,39 +7,31 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
-import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
-import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Rooms;
 import dev.hawser.server.safety.Findings;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
 public final class Admin {
     private static final int MAX_ARGUMENT_CHARS = 4_096;
 
     private final Control control;
-    private final ForceOrders forceOrders;
     private final Loop slowLoop;
     private final Survey survey;
 
     private record Call(Confirmation confirmation, Answer<Object> answer) {}
 
     /** Makes an admin that works on the control loop, and leaves JSON to the slow one. */
-    public Admin(Control control, ForceOrders forceOrders, Loop slowLoop, Survey survey) {
+    public Admin(Control control, Loop slowLoop, Survey survey) {
         this.control = control;
-        this.forceOrders = forceOrders;
         this.slowLoop = slowLoop;
         this.survey = survey;
     }
@@ -96,7 +88,6 @@ public final class Admin {
             case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
             case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
             case "grow" -> grow(directory, order.groups(), call);
-            case "force-rejoin" -> forceRejoin(directory.layout(), order.group(), call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
                 control.client()
@@ -164,56 +155,6 @@ public final class Admin {
                     Problem.Code.INVALID, "groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
-    }
-
-    /** The directory may be among the groups that have stopped. So the ticket names the replicas, and each of those checks it. */
-    private void forceRejoin(Layout layout, @Nullable Integer number, Call call) {
-        Ticket ticket = call.confirmation.ticket();
-        if (ticket == null) {
-            Answer<Map<Integer, Survey.Reply>> surveyed = call.answer.after(replies -> refusing(
-                    call.answer,
-                    () -> call.confirmation
-                            .ask()
-                            .accept(control.client().drawTicket(outages(layout, number, replies)))));
-            survey.gather(layout, surveyed.on(control.loop()));
-            return;
-        }
-        if (control.client().hasExpired(ticket)) {
-            throw new Refusal(Problem.Code.UNAVAILABLE, "the order reached this gateway too late; see 'hawser status'");
-        }
-        List<Outage> known = ticket.outages().stream()
-                .filter(outage -> layout.server(outage.server()) != null)
-                .toList();
-        forceOrders.deliver(ticket, known, call.answer);
-    }
-
-    private static List<Outage> outages(Layout layout, @Nullable Integer number, Map<Integer, Survey.Reply> replies) {
-        List<GroupEntry> named = number == null ? layout.groups() : List.of(layout.group(number));
-        List<SurveyedGroup> leaderless = named.stream()
-                .map(group -> new SurveyedGroup(group, replies))
-                .filter(group -> !group.isLed())
-                .toList();
-        Refusal.unless(
-                !leaderless.isEmpty(),
-                "there is nothing to force: %s has a leader",
-                number == null ? "every group" : "group " + number);
-        for (SurveyedGroup group : leaderless) {
-            Refusal.unless(
-                    group.leftBehind().isEmpty(),
-                    "servers %s have stopped with replicas of group %d, which a force would pass over; see 'hawser status'."
-                            + " To give those up, switch the servers off first",
-                    group.leftBehind(),
-                    group.entry.number());
-            Optional<String> rivalry = group.rivalry();
-            Refusal.unless(rivalry.isEmpty(), "%s", rivalry.orElse(""));
-            Refusal.unless(
-                    group.isMajorityRunning(),
-                    "group %d needs a majority of servers %s to be running, if only with empty disks, and has %s",
-                    group.entry.number(),
-                    group.entry.holders(),
-                    group.running());
-        }
-        return leaderless.stream().flatMap(group -> group.outages().stream()).toList();
     }
 
     private void submit(Command command, String result, Call call) {

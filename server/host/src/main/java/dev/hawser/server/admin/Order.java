@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The arguments of an operator's command. Each command reads the ones that it needs.
  *
- * @param group a group's number, or null for every group that has no leader
+ * @param group the group to which a share should move
  * @param groups how many groups there should be
  * @param backup the number that names a backup, and {@code time} is the time of its cut
  * @param prefix what the names of some shares start with, or null for all
@@ -21,10 +21,6 @@ public record Order(
         @Nullable String share) {
     public static Order forServer(int server) {
         return new Order(server, null, 0, 0, 0, null, null);
-    }
-
-    public static Order forGroup(@Nullable Integer group) {
-        return new Order(0, group, 0, 0, 0, null, null);
     }
 
     public static Order forGroups(int groups) {

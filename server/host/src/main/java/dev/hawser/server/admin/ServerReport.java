@@ -1,6 +1,5 @@
 package dev.hawser.server.admin;
 
-import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directoryVersion the version of its copy of the directory, or 0 if it has none
  * @param fork why it has stopped, if it has met another history of the directory
- * @param leftBehind what it holds, if that history is a forced one
  * @param diskFailure why it cannot write to its disk, if it cannot
  * @param diskHangs whether some work on its disk has not returned for seconds
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
@@ -24,7 +22,7 @@ public record ServerReport(
         boolean ready,
         long directoryVersion,
         @Nullable String fork,
-        @Nullable LeftBehind leftBehind,
+
         @Nullable String diskFailure,
         boolean diskHangs,
         @Nullable String memoryShortage,

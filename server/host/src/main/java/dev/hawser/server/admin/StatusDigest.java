@@ -14,7 +14,6 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Paths;
@@ -30,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -152,30 +150,18 @@ final class StatusDigest {
             String fork = reply.report().fork();
             if (fork != null) {
                 forked.add(server);
-                LeftBehind held = reply.report().leftBehind();
-                problems.add(
-                        held != null && held.forces() < directory.history().forces() ? adviceOn(server, held) : fork);
+                problems.add(fork);
             }
         });
-        // To start or to force a group would be the wrong advice if a fork has stopped it.
+        // To start servers would be the wrong advice if a fork has stopped it.
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
-                .filter(group -> group.leftBehind().isEmpty())
-                .forEach(group -> troubleOf(group).ifPresent(problems::add));
-        List<Integer> awaited = groups.stream()
-                .filter(group -> group.entry.unheard() && group.leader() == 0)
-                .map(group -> group.entry.number())
-                .toList();
-        if (!awaited.isEmpty()) {
-            problems.add(
-                    "the directory has been forced, so other groups that are forced serve nobody until groups %s have a leader"
-                            .formatted(awaited));
-        }
+                .forEach(group -> group.trouble().ifPresent(problems::add));
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())
                 .flatMap(report -> report.lostShares().stream())
                 .map(share ->
-                        "no whole copy of share '%s' has survived the loss of its move, so it is unavailable. Restore a backup, or delete the share"
+                        "share '%s' is unavailable, as a group has lost its move. Delete the share, or run 'hawser recover'"
                                 .formatted(nameOf(share)))
                 .forEach(problems::add);
         for (ServerEntry server : directory.layout().members()) {
@@ -277,47 +263,9 @@ final class StatusDigest {
         return problems;
     }
 
-    /** Until a group has been heard, its data may be on any store, by a move that the directory has lost. */
-    private Optional<String> troubleOf(SurveyedGroup group) {
-        String caution = group.entry.unheard()
-                ? ". But the forced directory may have lost a move of this group, so start every store that has a sound disk"
-                        + " first, also one that is not listed here. A force would give up the data there"
-                : "";
-        return group.trouble().map(trouble -> trouble.contains("force-rejoin") ? trouble + caution : trouble);
-    }
-
     private boolean isRunningStore(int server) {
         Survey.Reply reply = replies.get(server);
         return reply != null && !reply.report().replicas().isEmpty();
-    }
-
-    /** Says what to do with a store that a force has left behind. Its folder is needed until its groups have gone on without it. */
-    private String adviceOn(int server, LeftBehind held) {
-        String stopped =
-                "server %d has stopped and keeps its files, as the directory was forced to go on without versions that it has. "
-                        .formatted(server);
-        if (held.fits(directory.layout())) {
-            return stopped + "The directory now knows where its groups are. Restart it with the same data folder";
-        }
-        List<Integer> needed = groups.stream()
-                .filter(group -> group.leader() == 0 && group.leftBehind().contains(server))
-                .map(group -> group.entry.number())
-                .toList();
-        String warning = needed.isEmpty()
-                ? "It may have the only copy of commits that forces have lost. "
-                : "Do not empty its data folder: groups %s have no leader, and it may have their only copy. "
-                        .formatted(needed);
-        if (held.fitsWithoutGivenUp(directory.layout(), server)) {
-            return stopped
-                    + warning
-                    + "Restart it with the same data folder. It then keeps a copy of its files, and goes on without its old replicas of groups "
-                    + held.givenUpBy(directory.layout(), server);
-        }
-        return stopped
-                + warning
-                + (needed.isEmpty()
-                        ? "Save its data folder, and if you accept that loss, start it with an empty one"
-                        : "Start every server that is down, and see 'Two histories' in docs/operations.md");
     }
 
     /** Names the replicas that a server should run and does not, though it answers and its disk works. */

@@ -1,17 +1,13 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
 import dev.hawser.server.admin.ClusterStatus.Role;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
-import dev.hawser.server.directory.Outage;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
-import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.GroupReport;
 import java.util.ArrayList;
@@ -21,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** One group, as the replicas that answered a survey describe it. */
 final class SurveyedGroup {
@@ -57,97 +52,13 @@ final class SurveyedGroup {
     }
 
     /** Returns the servers whose replicas are running. */
-    List<Integer> running() {
+    private List<Integer> running() {
         return entry.holders().stream()
                 .filter(server -> roleOf(server) != Role.DOWN && roleOf(server) != Role.STOPPED)
                 .toList();
     }
 
-    /** Returns the stores that a force of the directory has stopped, and that have a replica by the versions which it has lost. */
-    List<Integer> leftBehind() {
-        return replies.keySet().stream()
-                .filter(server -> {
-                    LeftBehind held =
-                            Objects.requireNonNull(replies.get(server)).report().leftBehind();
-                    return held != null
-                            && entry.number() != Directory.GROUP
-                            && held.groups().stream()
-                                    .anyMatch(lost ->
-                                            lost.number() == entry.number() && lost.addedIn() == entry.addedIn());
-                })
-                .sorted()
-                .toList();
-    }
-
-    /** Tells whether any replica knows of a leader, which may itself be out of this server's reach. */
-    boolean isLed() {
-        return running().stream()
-                .anyMatch(server ->
-                        Objects.requireNonNull(byServer.get(server)).status().leader() != 0);
-    }
-
-    /** Returns what an order to force the running replicas must name. */
-    List<Outage> outages() {
-        List<Outage> reported = running().stream()
-                .map(server -> Objects.requireNonNull(byServer.get(server)).outage())
-                .toList();
-        Reach furthest = reported.stream().map(Outage::furthest).reduce(Reach.NONE, Reach::max);
-        Position floor = reported.stream().map(Outage::floor).reduce(entry.floor(), Position::max);
-        return reported.stream().map(outage -> outage.reaching(furthest, floor)).toList();
-    }
-
-    /**
-     * Says so if the log that leads, or that a force would go on from, has been forced to go on without the floor, which another server has.
-     * As a rule that server has the true history. But the directory may be the one that is out of date, so the choice is the operator's.
-     */
-    Optional<String> rivalry() {
-        Optional<ReplicaReport> best = leader != 0
-                ? Optional.ofNullable(byServer.get(leader))
-                : running().stream()
-                        .map(server -> Objects.requireNonNull(byServer.get(server)))
-                        .max(Comparator.comparing(SurveyedGroup::lastOf));
-        if (entry.number() == Directory.GROUP || best.isEmpty()) {
-            return Optional.empty();
-        }
-        ReplicaReport rival = best.get();
-        // A leader waits only if the group has moved, and knows no more of the other logs than where they end.
-        if (leader != 0 && (rival.isCleared() || rival.status().electors().containsAll(entry.holders()))) {
-            return Optional.empty();
-        }
-        List<Integer> passedOver = serversWhere(replica -> rival.gaps().passOver(entry.floor(), lastOf(replica))
-                && (leader != 0 || !replica.gaps().cover(entry.floor())));
-        if (passedOver.isEmpty()) {
-            return Optional.empty();
-        }
-        List<Integer> forced = serversWhere(replica -> replica.gaps().cover(entry.floor())
-                && !passedOver.contains(replica.outage().server()));
-        return Optional.of(
-                ("group %d has two histories: an earlier force has made servers %s go on without confirmed commits that"
-                                + " servers %s have. Only one side's commits can be kept, and the forced side may have confirmed some"
-                                + " since. Save the folders of all these servers, and see 'When a group has two histories' in docs/operations.md")
-                        .formatted(entry.number(), forced, passedOver));
-    }
-
-    private boolean isHeldUp() {
-        ReplicaReport leading = byServer.get(leader);
-        return leading != null
-                && entry.number() != Directory.GROUP
-                && !leading.isCleared()
-                && leading.gaps().cover(entry.floor());
-    }
-
-    private List<Integer> serversWhere(Predicate<ReplicaReport> test) {
-        return byServer.entrySet().stream()
-                .filter(replica -> test.test(replica.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private static Position lastOf(ReplicaReport replica) {
-        return replica.outage().furthest().last();
-    }
-
-    boolean isMajorityRunning() {
+    private boolean isMajorityRunning() {
         return running().size() > entry.wanted().size() / 2;
     }
 
@@ -221,20 +132,10 @@ final class SurveyedGroup {
                         .toList());
     }
 
-    /** Says what is unavailable and what recovery needs, if the group has no leader, or one that waits for an operator. */
+    /** Says what is unavailable and what recovery needs, if the group has no leader. */
     Optional<String> trouble() {
-        Optional<String> rivalry = rivalry();
-        if (rivalry.isEmpty() && isHeldUp()) {
-            return Optional.of(
-                    ("group %d has a forced leader that does not serve until it has asked servers %s for commits that it"
-                                    + " lacks. If this lasts, see 'When a group has two histories' in docs/operations.md")
-                            .formatted(
-                                    entry.number(),
-                                    entry.holders().stream()
-                                            .filter(server -> server != leader)
-                                            .toList()));
-        } else if (leader != 0 || rivalry.isPresent()) {
-            return rivalry;
+        if (leader != 0) {
+            return Optional.empty();
         }
         List<Integer> incomplete = entry.holders().stream()
                 .filter(server -> byServer.containsKey(server)
@@ -243,9 +144,9 @@ final class SurveyedGroup {
         if (incomplete.size() > entry.wanted().size() / 2) {
             return Optional.of(
                     ("group %d stays stopped, because servers %s have dropped damaged data or run on copied folders or old disks, and so confirmed"
-                                    + " commits may be lost. Restore a backup, or go on from the most complete log with 'hawser"
-                                    + " force-rejoin --group %d'. See 'When most replicas are damaged' in docs/operations.md")
-                            .formatted(entry.number(), incomplete, entry.number()));
+                                    + " commits may be lost. Go on from the most complete logs with 'hawser recover'."
+                                    + " See 'When most replicas are damaged' in docs/operations.md")
+                            .formatted(entry.number(), incomplete));
         }
         if (!entry.led()) {
             return Optional.of("group %d has not started yet. Its first start may need all of servers %s"
@@ -266,12 +167,8 @@ final class SurveyedGroup {
         List<Integer> voters = running().stream()
                 .filter(server -> roleOf(server) == Role.FOLLOWER)
                 .map(server -> Objects.requireNonNull(byServer.get(server)))
-                .map(ReplicaReport::outage)
-                .reduce((best, other) ->
-                        best.furthest().last().isBefore(other.furthest().last()) ? other : best)
-                .map(best -> Objects.requireNonNull(byServer.get(best.server()))
-                        .status()
-                        .electors())
+                .max(Comparator.comparing(ReplicaReport::last))
+                .map(best -> best.status().electors())
                 .orElse(List.of());
         return voters.stream().filter(server -> roleOf(server) == Role.FOLLOWER).count() > voters.size() / 2;
     }
@@ -282,18 +179,17 @@ final class SurveyedGroup {
                 .filter(server -> !running.contains(server))
                 .toList();
 
-        String force = "'hawser force-rejoin --group %d'".formatted(entry.number());
         if (missing.isEmpty()) {
             return "All its replicas are up, and recover by themselves once they hear each other"
                     + (entry.number() == Directory.GROUP ? "" : " and group 0 has a leader")
                     + ". If that does not happen"
-                    + " because most have lost their data, " + force + " starts the group without it";
+                    + " because most have lost their data, run 'hawser recover'";
         } else if (isMajorityRunning()) {
             return "Replicas that have restarted may not vote until they have heard from all the others: start servers "
-                    + missing + ". If those are gone for good, " + force
-                    + " goes on without them, and may lose confirmed commits";
+                    + missing + ". If those are gone for good, run 'hawser recover'";
         }
-        return "Start servers " + missing + ", with their disks if at all possible";
+        return "Start servers " + missing
+                + ", with their disks if at all possible. If those are gone for good, run 'hawser recover'";
     }
 
     private Role roleOf(int server) {

@@ -3,7 +3,6 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
-import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -28,26 +27,8 @@ public interface GroupService {
     /** Says whether a store must serve nobody, though it may lead. */
     default void holdBack(boolean isHeldBack) {}
 
-    /** Tells whether a store leads, and serves nobody until the directory has been read in its term. */
-    default boolean awaitsDirectory() {
-        return false;
-    }
-
-    /** Takes the directory's shares, by a version that was asked for in that term. */
-    default void learnAfresh(Shares shares, long version, int term) {}
-
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {
-        return List.of();
-    }
-
-    /** Returns what a leader should tell the directory of moves that these shares lack. */
-    default List<RecallMoves> movesLostBy(Shares shares) {
-        return List.of();
-    }
-
-    /** Returns the ids that a leader knows to be deleted, though these shares have them in its group. */
-    default List<Integer> deletionsLostBy(Shares shares) {
         return List.of();
     }
 
@@ -55,9 +36,6 @@ public interface GroupService {
     default @Nullable Load takeLoad(long periodMicros) {
         return null;
     }
-
-    /** Hears that an operator has forced the replica to vote. */
-    default void onForced() {}
 
     void close();
 

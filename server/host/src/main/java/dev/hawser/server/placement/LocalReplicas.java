@@ -9,8 +9,6 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
-import dev.hawser.server.directory.Outage;
-import dev.hawser.server.directory.copy.LeftBehind;
 import dev.hawser.server.meters.Meters;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -228,39 +226,6 @@ public final class LocalReplicas {
         boolean heldAtStart =
                 number <= first.groupCount() && first.group(number).holders().contains(control.self());
         return group.isMoving() && !heldAtStart && (replica == null || !replica.hasVoted());
-    }
-
-    public void forceRejoin(Outage outage) {
-        LocalReplica replica = running.get(outage.group());
-        if (replica != null) {
-            replica.tell(supervisor -> supervisor.forceRejoin(outage));
-        }
-    }
-
-    /** Tells a forced directory of the groups that it has in the wrong place. A replica that lacks the group's data says nothing. */
-    public void recallLostMoves() {
-        LeftBehind held = control.copy().leftBehind();
-        Directory forced = control.copy().forced();
-        if (held == null || forced == null) {
-            return;
-        }
-        for (GroupEntry lost : held.groups()) {
-            if (lost.number() == Directory.GROUP
-                    || !lost.isKnownTo(forced.layout())
-                    || lost.isPlacedAlikeIn(forced.layout())) {
-                continue;
-            }
-            LocalReplica replica = running.get(lost.number());
-            if (replica != null) {
-                replica.tell(supervisor -> {
-                    if (supervisor.reaches(lost.floor())) {
-                        control.loop().execute(() -> control.client().recall(lost));
-                    }
-                });
-            } else if (unstartedOnDisk.contains(lost.number())) {
-                control.client().recall(lost);
-            }
-        }
     }
 
     /** Asks each replica for a report, which completes on its loop. */

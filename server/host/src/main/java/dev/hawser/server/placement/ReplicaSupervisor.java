@@ -12,7 +12,6 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
-import dev.hawser.server.directory.Outage;
 import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import java.util.HashSet;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +32,6 @@ final class ReplicaSupervisor {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
-    private static final int SLOW_HOLDERS_PATIENCE_TICKS = 30;
-    private static final int RECALLS_AT_ONCE = 16;
     private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
 
     private final Control control;
@@ -55,13 +51,7 @@ final class ReplicaSupervisor {
     private long nextExplanationMicros = Long.MIN_VALUE;
     private long publishedAtMicros;
     private long cpuMicrosAtPublishing;
-    private long outageId;
-    private long doubtedAtMicros;
-    private int doubtedTerm;
-    private int clearedTerm;
     private int handOvers;
-    private int lastLeader;
-    private int lastLeadersTerm;
     private boolean hasReadAfresh;
     private boolean stopping;
     private boolean closed;
@@ -83,27 +73,13 @@ final class ReplicaSupervisor {
         this.rounds = rounds;
         this.mayElect = mayElect;
         this.onStatus = onStatus;
-        outageId = loop.random().nextLong();
         nextHandOverMicros = loop.nowMicros();
         timer = loop.every(control.paths().silence().tickMicros(), this::tick);
         passOnFloor();
     }
 
     ReplicaReport report(long overdueIndex) {
-        int self = control.self();
-        var outage = new Outage(self, group, outageId, loop.nowMicros(), replica.reach(), replica.floorForForce());
-        return new ReplicaReport(
-                group,
-                replica.status(),
-                overdueIndex,
-                outage,
-                replica.gaps(),
-                leads(replica.status(), clearedTerm),
-                service.report());
-    }
-
-    boolean reaches(Position position) {
-        return !replica.reach().last().isBefore(position);
+        return new ReplicaReport(group, replica.status(), overdueIndex, replica.last(), service.report());
     }
 
     void publishLoad(Placer placer) {
@@ -118,21 +94,6 @@ final class ReplicaSupervisor {
             cpuMicrosAtPublishing = cpuMicros;
             publishedAtMicros = loop.nowMicros();
         }
-    }
-
-    /** Obeys only while the replica is still in the very wait that the operator was shown, a few seconds ago. */
-    void forceRejoin(Outage meant) {
-        long ageMicros = loop.nowMicros() - meant.reportedAtMicros();
-        if (meant.id() != outageId
-                || ageMicros > 2 * control.paths().silence().patienceMicros()
-                || replica.status().leader() != 0) {
-            LOG.info("An order to force this server's replica of group {} is out of date, and is ignored", group);
-            return;
-        }
-        LOG.warn("An operator forces this server's replica of group {} to vote", group);
-        outageId++;
-        service.onForced();
-        replica.forceRejoin(meant.furthest(), meant.floor());
     }
 
     /** Hears that this server has never run the replica before. If not all the founders turn up, a majority of such runs starts the group. */
@@ -154,7 +115,7 @@ final class ReplicaSupervisor {
     /**
      * Discards a replica that the directory does not give to this server, and tells whether it did. A directory that was
      * rolled back knows nothing of the replica either. So unless it has told this server to leave, its floor must cover
-     * all that was committed here. Neither shows that no force has dropped those commits, so a replica of the group must say
+     * all that was committed here. Neither shows that the group has not lost those commits, so a replica of the group must say
      * that it has them. A replica that has stopped, or has been outlived, may hold their last copy, and always stays.
      */
     boolean discardIfObsolete(boolean toldToLeave, GroupEntry entry) {
@@ -192,25 +153,8 @@ final class ReplicaSupervisor {
     private void tick() {
         ReplicaStatus status = replica.status();
         onStatus.accept(status);
-        if (status.leader() != 0) {
-            outageId++;
-            lastLeader = status.leader();
-            lastLeadersTerm = status.term();
-        }
         passOnFloor();
         Directory directory = control.copy().latest();
-        if (directory != null && hasFollowedAStrangerTo(directory)) {
-            checking.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
-                if (hasFollowedAStrangerTo(fresh)) {
-                    stopAsRival();
-                }
-            });
-        }
-        if (replica.defendsUntilDirectoryIsRead()) {
-            reading.run(
-                    answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
-                    fresh -> replica.noteDirectoryRead());
-        }
         if (status.role() != Role.LEADER || directory == null) {
             if (!stopping) {
                 // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
@@ -221,45 +165,15 @@ final class ReplicaSupervisor {
             }
             return;
         }
-        clearedTerm = 0;
-        if (isInDoubtBy(directory)) {
+        if (lacksFloorOf(directory)) {
             checking.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
                     fresh -> step(fresh, status.term()));
             return;
         }
-        if (awaitsHoldersIn(directory)) {
-            return;
-        }
-        clearedTerm = status.term();
-        if (service.awaitsDirectory()) {
-            reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
-                // This group and the directory may have lost the same move, of which then only its target knows.
-                if (fresh.layout().unheardGroups().isEmpty() && !isInDoubtBy(fresh) && !awaitsHoldersIn(fresh)) {
-                    service.learnAfresh(fresh.shares(), fresh.history().risingVersion(), status.term());
-                }
-            });
-        }
         service.pursueMoves().forEach(share -> tell(new Command.EndMove(share.id(), share.moves() + 1, group)));
-        movesLostBy(directory).limit(RECALLS_AT_ONCE).forEach(this::tell);
-        // Until all groups have been heard, another may turn out to have the share.
-        if (directory.history().forces() > 0
-                && directory.layout().unheardGroups().isEmpty()) {
-            service.deletionsLostBy(directory.shares()).stream()
-                    .limit(RECALLS_AT_ONCE)
-                    .forEach(share -> tell(new Command.BeginDelete(share)));
-        }
         GroupEntry entry = directory.layout().group(group);
-        if (entry.unheard()) {
-            // A deposed leader may lack moves that its group has.
-            rounds.proveLead(replica, () -> {
-                if (leads(replica.status(), status.term())
-                        && movesLostBy(directory).findAny().isEmpty()) {
-                    tell(new Command.NoteHeard(group, directory.history().forces()));
-                }
-            });
-        }
-        if (mustSettle(status, entry) || !hasWantedVoters(status, entry)) {
+        if (mustSettle(entry) || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
             checking.run(
                     answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))),
@@ -277,7 +191,6 @@ final class ReplicaSupervisor {
             // Until the directory knows of its first leader, an added group could start again from empty disks.
             GroupEntry entry = directory.layout().group(group);
             service.holdBack(entry.addedIn() != 0 && !entry.led());
-            replica.defend(group != Directory.GROUP && entry.move() > 0 ? entry.floor() : Position.START);
         }
         if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
@@ -290,13 +203,8 @@ final class ReplicaSupervisor {
         // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
         boolean hasReadDirectory = group == Directory.GROUP || hasReadAfresh;
         if (hasReadDirectory && directory != null && !closed && mayElect.getAsBoolean()) {
-            GroupEntry entry = directory.layout().group(group);
-            replica.learn(entry.floor(), entry.wanted(), entry.holders());
+            replica.learn(directory.layout().group(group).floor());
         }
-    }
-
-    private Stream<Command.RecallMoves> movesLostBy(Directory directory) {
-        return service.movesLostBy(directory.shares()).stream().filter(recall -> recall.changes(directory));
     }
 
     private void tell(Command news) {
@@ -313,104 +221,35 @@ final class ReplicaSupervisor {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);
-        if (isStrangerTo(fresh)) {
+        if (lacksFloorOf(fresh)) {
             // A leader that has merely been deposed looks the same, but has no majority.
             rounds.proveLead(replica, () -> stopAsRival(term));
-        } else if (isInDoubtBy(fresh)) {
-            // A forced log that owes its majority to a server that has left must not pass for the best one in a later
-            // force.
-            if (isForcedSince(entry, term)
-                    && replica.isFollowedAmong(status.voters())
-                    && hasWaitedForSlowHolders(term)) {
-                stopAsRival(term);
-            }
-        } else if (!awaitsHoldersIn(fresh)) {
-            moveOrSettle(status, entry);
-        }
-    }
-
-    private void moveOrSettle(ReplicaStatus status, GroupEntry entry) {
-        if (!hasWantedVoters(status, entry)) {
+        } else if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
-        } else if (mustSettle(status, entry)) {
+        } else if (mustSettle(entry)) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
             rounds.proveLead(replica, () -> settle(entry, status.term()));
         }
     }
 
-    /** A server that has left may merely have acknowledged first. The wait is well within that for which true replicas hold out. */
-    private boolean hasWaitedForSlowHolders(int term) {
-        if (doubtedTerm != term) {
-            doubtedTerm = term;
-            doubtedAtMicros = loop.nowMicros();
-        }
-        return loop.nowMicros() - doubtedAtMicros >= control.paths().silence().microsOf(SLOW_HOLDERS_PATIENCE_TICKS);
-    }
-
     /**
-     * Tells whether the group has moved away by entries that this replica lacks. If it leads all the same, it was started from an old disk,
-     * as a rule by a force that knew nothing of the move. Its term may be the higher, so it must neither serve nor reach the true replicas.
+     * Tells whether the group has moved by entries that this replica lacks. If it leads all the same, it was started from an old disk. Its
+     * term may be the higher, so it must neither serve nor reach the true replicas.
      */
-    private boolean isStrangerTo(Directory directory) {
-        GroupEntry entry = directory.layout().group(group);
-        if (group == Directory.GROUP || replica.hasApplied(entry.floor())) {
-            return false;
-        }
-        // A force that knows the holders goes on with most of its voters among them.
-        List<Integer> voters = replica.status().voters();
-        return !entry.holders().contains(control.self())
-                || 2 * voters.stream().filter(entry.holders()::contains).count() <= voters.size();
-    }
-
-    /**
-     * A leader that lacks the floor may go on only with a majority of holders. If it needs a server that has left, the holders may have a
-     * leader of their own.
-     */
-    private boolean isInDoubtBy(Directory directory) {
-        GroupEntry entry = directory.layout().group(group);
-        return isStrangerTo(directory)
-                || (group != Directory.GROUP
-                        && !replica.hasApplied(entry.floor())
-                        && !replica.isFollowedAmong(entry.holders()));
-    }
-
-    /** A majority of holders may be on old disks, so a leader that lacks the floor also waits while another holder has it. */
-    private boolean awaitsHoldersIn(Directory directory) {
-        GroupEntry entry = directory.layout().group(group);
-        return group != Directory.GROUP && replica.awaitsHolders(entry.floor(), entry.holders());
-    }
-
-    /** Tells whether this replica has its log from a forced leader that lacks the floor, and whose server the group has left. */
-    private boolean hasFollowedAStrangerTo(Directory directory) {
-        GroupEntry entry = directory.layout().group(group);
-        if (closed || group == Directory.GROUP || !isForcedSince(entry, lastLeadersTerm)) {
-            return false;
-        }
-        Position committed = replica.committed();
-        return replica.status().role() == Role.FOLLOWER
-                && lastLeader != control.self()
-                && !entry.holders().contains(lastLeader)
-                && committed.term() == lastLeadersTerm
-                && replica.hasApplied(committed)
-                && !replica.hasApplied(entry.floor());
-    }
-
-    private static boolean isForcedSince(GroupEntry entry, int term) {
-        return term - entry.floor().term() >= Replica.TELLING_TERMS;
+    private boolean lacksFloorOf(Directory directory) {
+        return group != Directory.GROUP
+                && !replica.hasApplied(directory.layout().group(group).floor());
     }
 
     private void stopAsRival(int term) {
         if (leads(replica.status(), term)) {
-            stopAsRival();
-        }
-    }
 
-    private void stopAsRival() {
-        LOG.error(
-                "Group {} has moved to other servers, but the replica here has gone on from an old copy. The replica"
-                        + " stops, and keeps its files: see 'hawser status'.",
-                group);
-        replica.stop();
+            LOG.error(
+                    "Group {} has moved to other servers, but the replica here has gone on from an old copy. The replica"
+                            + " stops, and keeps its files: see 'hawser status'.",
+                    group);
+            replica.stop();
+        }
     }
 
     private void settle(GroupEntry entry, int term) {
@@ -473,9 +312,8 @@ final class ReplicaSupervisor {
         }
     }
 
-    /** The floor is raised after a force too. The next force then goes on beyond this one's terms, even if no log is left to show them. */
-    private static boolean mustSettle(ReplicaStatus status, GroupEntry entry) {
-        return !entry.led() || entry.isMoving() || isForcedSince(entry, status.term());
+    private static boolean mustSettle(GroupEntry entry) {
+        return !entry.led() || entry.isMoving();
     }
 
     private static boolean hasWantedVoters(ReplicaStatus status, GroupEntry entry) {

@@ -4,9 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
-import dev.hawser.replication.log.Gaps;
 import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import dev.hawser.server.meters.Meters;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -55,28 +53,18 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
-            public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {
-                replica.learn(floor, wanted, holders);
+            public void learn(Position floor) {
+                replica.learn(floor);
             }
 
             @Override
-            public void forceRejoin(Reach surveyed, Position floor) {
-                replica.forceRejoin(surveyed, floor);
+            public void stopFork() {
+                replica.stopFork();
             }
 
             @Override
-            public void stopFork(int term) {
-                replica.stopFork(term);
-            }
-
-            @Override
-            public Reach reach() {
-                return replica.reach();
-            }
-
-            @Override
-            public Gaps gaps() {
-                return replica.gaps();
+            public Position last() {
+                return replica.last();
             }
 
             @Override
@@ -97,31 +85,6 @@ final class RoundTimer implements StateMachine {
             @Override
             public boolean hasApplied(Position entry) {
                 return replica.hasApplied(entry);
-            }
-
-            @Override
-            public boolean isFollowedAmong(List<Integer> servers) {
-                return replica.isFollowedAmong(servers);
-            }
-
-            @Override
-            public boolean awaitsHolders(Position floor, List<Integer> holders) {
-                return replica.awaitsHolders(floor, holders);
-            }
-
-            @Override
-            public void defend(Position floor) {
-                replica.defend(floor);
-            }
-
-            @Override
-            public boolean defendsUntilDirectoryIsRead() {
-                return replica.defendsUntilDirectoryIsRead();
-            }
-
-            @Override
-            public void noteDirectoryRead() {
-                replica.noteDirectoryRead();
             }
 
             @Override

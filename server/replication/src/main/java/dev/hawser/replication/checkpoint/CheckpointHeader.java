@@ -39,10 +39,6 @@ public record CheckpointHeader(
                         terms.after(entry.position()));
     }
 
-    public CheckpointHeader with(Members others) {
-        return new CheckpointHeader(group, last, membersIndex, others, admissions, terms);
-    }
-
     byte[] encode() {
         var out = new ByteWriter().writeString(MAGIC).writeVarint(VERSION).writeVarint(group);
         last.write(out);

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** For each server, the last {@link Operation.Admit} in a log that names it. A force uses indexes again, so terms are kept too. */
+/** For each server, the last {@link Operation.Admit} in a log that names it.  */
 public record Admissions(Map<Integer, Position> entries) {
     public static final Admissions NONE = new Admissions(Map.of());
 
@@ -16,12 +16,7 @@ public record Admissions(Map<Integer, Position> entries) {
 
     /** Tells whether another run of the server has rejoined, or begun to, after this position. */
     public boolean isReplaced(int server, Position since) {
-        return since.isBefore(lastOf(server));
-    }
-
-    /** Returns the server's last admission, or the start of the log. */
-    public Position lastOf(int server) {
-        return entries.getOrDefault(server, Position.START);
+        return since.isBefore(entries.getOrDefault(server, Position.START));
     }
 
     /** Returns the admissions of the log that has this entry too. */
@@ -32,13 +27,6 @@ public record Admissions(Map<Integer, Position> entries) {
         Map<Integer, Position> next = new HashMap<>(entries);
         admit.servers().forEach(server -> next.put(server, entry.position()));
         return new Admissions(next);
-    }
-
-    /** Returns the later admission of each server. */
-    public Admissions max(Admissions other) {
-        Map<Integer, Position> later = new HashMap<>(entries);
-        other.entries.forEach((server, entry) -> later.merge(server, entry, Position::max));
-        return new Admissions(later);
     }
 
     public void write(ByteWriter out) {

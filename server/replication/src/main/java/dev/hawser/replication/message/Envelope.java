@@ -31,8 +31,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
         PIECE,
         SPOILED,
         REPLACED,
-        INQUIRY,
-        HOLDING,
+
         ABSTENTION,
         COMPARE,
         COMPARED,
@@ -45,11 +44,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
     }
 
     public boolean rejoining() {
-        return credential.kind() == Credential.Kind.REJOINING;
-    }
-
-    public boolean admitted() {
-        return credential.kind() == Credential.Kind.ADMITTED;
+        return !credential.admitted();
     }
 
     public byte[] encode() {
@@ -84,12 +79,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Replaced replaced) {
             out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
-        } else if (message instanceof Message.Forked forked) {
-            out.writeEnum(Kind.FORKED).writeVarint(forked.term());
-        } else if (message instanceof Message.Inquiry) {
-            out.writeEnum(Kind.INQUIRY);
-        } else if (message instanceof Message.Holding holding) {
-            holding.last().write(out.writeEnum(Kind.HOLDING).writeBoolean(holding.isStarting()));
+        } else if (message instanceof Message.Forked) {
+            out.writeEnum(Kind.FORKED);
         } else if (message instanceof Message.Abstention abstention) {
             out.writeEnum(Kind.ABSTENTION).writeLong(abstention.round());
         } else if (message instanceof Message.Compare compare) {
@@ -158,9 +149,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
-            case FORKED -> new Message.Forked(readTerm(in));
-            case INQUIRY -> new Message.Inquiry();
-            case HOLDING -> new Message.Holding(in.readBoolean(), Position.read(in));
+            case FORKED -> new Message.Forked();
             case ABSTENTION -> new Message.Abstention(in.readLong());
             case COMPARE -> new Message.Compare(Position.read(in));
             case COMPARED -> new Message.Compared(Position.read(in), in.readBoolean());

@@ -56,14 +56,8 @@ public sealed interface Message {
     /** Tells an incarnation that the log has admitted a later one of its server, so that it must rejoin. */
     record Replaced(long incarnation) implements Message {}
 
-    /** Says that the leader of this term was found to lack confirmed commits, so that the group must stop. */
-    record Forked(int term) implements Message {}
-
-    /** Asks a replica what it holds, before an operator's force passes over it. */
-    record Inquiry() implements Message {}
-
-    /** Answers an {@link Inquiry}, also while the replica is still reading its checkpoint. */
-    record Holding(boolean isStarting, Position last) implements Message {}
+    /** Says that the group was found to lack confirmed commits, so that it must stop. */
+    record Forked() implements Message {}
 
     /** Asks, for a replica that has left, whether the group still has the last entry that it knows to be committed. */
     record Compare(Position committed) implements Message {}

@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import dev.hawser.replication.message.Credential;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
@@ -12,8 +11,6 @@ import dev.hawser.replication.wal.GroupLog;
 import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,21 +25,10 @@ final class Context {
     final GroupLog log;
     final GuardedDisk disk;
 
-    private final Map<Integer, Claim> claims = new TreeMap<>();
-
-    /** What the other logs had admitted when this run was forced. Its own may lack that. */
-    private Admissions surveyed = Admissions.NONE;
-
     private long incarnation;
     private Credential credential = Credential.REJOINING;
     private @Nullable Position directorysFloor;
     private @Nullable Fork fork;
-    private boolean acceptsLoss;
-    private Position leastAccepted = Position.START;
-    private Position defendedFloor = Position.START;
-    private Position orderedFloor = Position.START;
-    private int rejoiningVotes;
-    private boolean foundedAnew;
     private boolean completing;
     private boolean startedEmpty;
     private boolean startedOver;
@@ -52,9 +38,6 @@ final class Context {
     private long roundUntilMicros;
     private Runnable settle = () -> {};
     private boolean stopped;
-
-    /** An entry that is admitting a run, which does not know that yet. */
-    private record Claim(long incarnation, Position entry) {}
 
     Context(int group, ReplicationSettings settings, Loop loop, Mesh mesh, GroupLog log, GuardedDisk disk) {
         this.group = group;
@@ -70,16 +53,7 @@ final class Context {
 
     /** Tells whether the replica may have forgotten votes and entries, as any that has just started may. */
     boolean isRejoining() {
-        return credential.kind() == Credential.Kind.REJOINING;
-    }
-
-    /** Tells whether it votes only on an operator's order. That ends when its group admits it. */
-    boolean isForced() {
-        return credential.kind() == Credential.Kind.FORCED;
-    }
-
-    boolean isAdmitted() {
-        return !isRejoining() && !isForced();
+        return !credential.admitted();
     }
 
     long incarnation() {
@@ -88,7 +62,7 @@ final class Context {
 
     /** Tells whether these admissions have a later run of this server than this one. */
     boolean isReplacedIn(Admissions admissions) {
-        return isAdmitted() && admissions.isReplaced(self, credential.since());
+        return !isRejoining() && admissions.isReplaced(self, credential.since());
     }
 
     /** Becomes a new incarnation, as after a restart: it knows nothing of what its replacement has promised. */
@@ -98,75 +72,43 @@ final class Context {
         credential = Credential.REJOINING;
     }
 
-    /** Returns the fork that has stopped this replica, if the group has not been forced since. */
+    /** Returns the fork that has stopped this replica, if any. */
     @Nullable
     Fork fork() {
-        return fork == null || fork.wasForcedBy(log.state().term()) ? null : fork;
+        return fork;
     }
 
     void stopAt(Fork found) {
         fork = found;
-        acceptsLoss = false;
+
         startedEmpty = false;
         startOver();
         log.markIncomplete(() -> {});
     }
 
-    /**
-     * Notes that the last of a server's admissions is about the sender, if that is a forced run which counts already. One that is
-     * rejoining must wait for the entry's commit, also if an old order forces it meanwhile.
-     */
-    void noteCurrent(int server, Envelope envelope, Admissions admissions) {
-        if (envelope.credential().kind() == Credential.Kind.FORCED) {
-            claims.put(server, new Claim(envelope.incarnation(), admissions.lastOf(server)));
-        }
-    }
-
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */
     boolean turnsAway(int from, Envelope envelope, Admissions admissions) {
-        Admissions known = isForced() ? admissions.max(surveyed) : admissions;
-        boolean replaced = !envelope.rejoining() && known.isReplaced(from, countsSince(from, envelope));
+        boolean replaced = !envelope.rejoining()
+                && admissions.isReplaced(from, envelope.credential().since());
         if (replaced) {
             send(from, new Message.Replaced(envelope.incarnation()));
         }
         return replaced;
     }
 
-    private Position countsSince(int from, Envelope envelope) {
-        Position since = envelope.credential().since();
-        Claim claim = claims.get(from);
-        return !envelope.admitted() && claim != null && claim.incarnation() == envelope.incarnation()
-                ? since.max(claim.entry())
-                : since;
-    }
-
     void learnFloor(Position floor) {
         directorysFloor = floor;
     }
 
-    void defend(Position floor) {
-        defendedFloor = floor;
-    }
-
-    /** Notes the floor that was known to an operator's order to force this replica. */
-    void noteOrder(Position floor) {
-        orderedFloor = floor;
-    }
-
-    /** Returns the floor for the {@link Defence}, or the start of the log if there is none or an order that knew of it has waived it. */
-    Position defendedFloor() {
-        return orderedFloor.isBefore(defendedFloor) ? defendedFloor : Position.START;
-    }
-
-    /** Tells whether the directory has been asked since this replica started, or an operator has waived that. */
+    /** Tells whether the directory has been asked since this replica started. */
     boolean knowsFloor() {
-        return directorysFloor != null || acceptsLoss;
+        return directorysFloor != null;
     }
 
     /** Returns where a log must reach for this replica to back it while it rejoins. */
     Position floor() {
         Position own = log.state().floor();
-        return directorysFloor == null || acceptsLoss || directorysFloor.isBefore(own) ? own : directorysFloor;
+        return directorysFloor == null || directorysFloor.isBefore(own) ? own : directorysFloor;
     }
 
     /** Returns the latest term that a floor shows the group to have reached. */
@@ -192,7 +134,7 @@ final class Context {
         }
         if (!completing && !log.isIncomplete()) {
             credential = Credential.admittedBy(entry);
-            acceptsLoss = false;
+
         } else {
             complete();
         }
@@ -207,70 +149,12 @@ final class Context {
     }
 
     /**
-     * Stops holding the data that was dropped against this replica. It still waits for all the other voters.
-     *
-     * @param least where a log must still reach. A shorter one may name former voters, who would not ask those with the best log
-     */
-    void acceptLoss(Position least) {
-        acceptsLoss = true;
-        leastAccepted = least;
-        // The floor on the disk keeps that limit through a restart, after which the replica would no longer count as
-        // incomplete.
-        log.lowerFloor(least);
-        log.raiseFloor(least);
-        if (log.isIncomplete()) {
-            log.markComplete(() -> {});
-        }
-    }
-
-    boolean acceptsLoss() {
-        return acceptsLoss;
-    }
-
-    /** Tells whether a log that ends there would lose more than the operator's order must. */
-    boolean losesTooMuch(Position last) {
-        return acceptsLoss && last.isBefore(leastAccepted);
-    }
-
-    /** Notes a vote or an abstention in an election, which is more than a poll. */
-    void noteVote() {
-        if (isRejoining()) {
-            rejoiningVotes++;
-        }
-    }
-
-    /** Returns in how many elections this replica has taken part while it was rejoining. */
-    int rejoiningVotes() {
-        return rejoiningVotes;
-    }
-
-    void noteFoundedAnew() {
-        foundedAnew = true;
-    }
-
-    /** Tells whether an empty log's members are not the group's founders, so that its first entry must name them. */
-    boolean isFoundedAnew() {
-        return foundedAnew;
-    }
-
-    /**
      * A server's first run has forgotten nothing, unless another run has taken its place since. But one that has a term may have voted as
      * a rejoining replica. Its leader then does not wait for it to learn which runs are replaced: see {@link Electors}.
      */
     void countAsFounder() {
         if (isRejoining() && !startedOver && !log.isIncomplete() && log.state().term() == 0) {
             credential = Credential.FOUNDER;
-        }
-    }
-
-    /**
-     * No entry has admitted a forced run, so it counts until a log admits another run of its server beyond where all logs ended when the
-     * order was given. It cannot judge that itself, as it may have been frozen.
-     */
-    void force(Reach furthest) {
-        if (!isAdmitted()) {
-            credential = Credential.forcedAt(furthest.last());
-            surveyed = furthest.admissions();
         }
     }
 
@@ -301,7 +185,7 @@ final class Context {
         long now = loop.nowMicros();
         listenedMicros += Math.min(now - lastTickMicros, 2 * settings.tickMicros());
         lastTickMicros = now;
-        if (isAdmitted() && log.isIncomplete()) {
+        if (!isRejoining() && log.isIncomplete()) {
             // The news that the disk was old has come after the replica had caught up.
             complete();
         }

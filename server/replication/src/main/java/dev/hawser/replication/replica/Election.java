@@ -24,9 +24,6 @@ final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 3;
 
-    /** A candidate asks again within so many election timeouts. */
-    private static final int RIVAL_TIMEOUTS = 10;
-
     private static final int TIMEOUTS_BEFORE_REPORT = 10;
 
     private final Context context;
@@ -34,8 +31,6 @@ final class Election {
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
     private final Map<Integer, Long> incarnations = new TreeMap<>();
     private @Nullable Ballots ballots;
-    private Position rival = Position.START;
-    private long rivalHeardAtMicros;
     private long deadlineMicros;
     private int lostInARow;
     private int votesBeingSynced;
@@ -48,20 +43,10 @@ final class Election {
     }
 
     private boolean mayBack(Position last) {
-        if (context.fork() != null || context.losesTooMuch(last)) {
-            return false;
-        }
-        if (context.isForced() && last.isBefore(bestRival())) {
-            // Forced replicas may be a majority, but must lose no more than the best one that is in reach.
+        if (context.fork() != null) {
             return false;
         }
         return !context.isRejoining() || (context.knowsFloor() && !last.isBefore(context.floor()));
-    }
-
-    /** Returns the end of the best log whose replica is standing for election. */
-    private Position bestRival() {
-        boolean stands = context.listenedMicros() - rivalHeardAtMicros < RIVAL_TIMEOUTS * timeoutMicros();
-        return stands ? rival : Position.START;
     }
 
     void heardFrom(int server, long incarnation) {
@@ -130,7 +115,7 @@ final class Election {
         if (raft.knowsNoMembers()) {
             raft.restart(raft.term(), true);
         } else if (lostInARow > MAX_DOUBLINGS && ballots != null && ballots.ballot() != Ballot.POLL) {
-            // The library's candidate would stand again for ever without a poll, until its term passed for a force.
+            // The library's candidate would stand again for ever without a poll, and its term would run away.
             ballots = null;
             raft.restart(raft.term(), false);
         }
@@ -163,10 +148,6 @@ final class Election {
     }
 
     void onRequest(int candidate, Envelope envelope, Message.VoteRequest request) {
-        if (!request.last().isBefore(bestRival())) {
-            rival = request.last();
-            rivalHeardAtMicros = context.listenedMicros();
-        }
         boolean isPoll = request.ballot() == Ballot.POLL;
         int term = isPoll ? envelope.term() + 1 : envelope.term();
         // The library repeats a vote without looking at the log again, but a candidate may since have lost its own.
@@ -181,14 +162,10 @@ final class Election {
         if (!vote.granted() && (isPoll ? term > raft.term() : term == raft.term()) && abstains(request.last())) {
             // The library has taken an election's term, which must be durable as for a vote.
             context.sendWhenSynced(candidate, new Message.Abstention(request.round()));
-            if (!isPoll) {
-                context.noteVote();
-            }
         } else if (isPoll || !vote.granted()) {
             context.send(candidate, vote);
         } else {
             context.sendWhenSynced(candidate, vote);
-            context.noteVote();
             ballots = null;
             afterSyncingVote(this::waitForLeader);
         }
@@ -253,13 +230,8 @@ final class Election {
 
     /** The entry that opens a term admits its leader, if need be, and the rejoining replicas that elected it. */
     private void prepareOpening(Electors electors) {
-        if (raft.assumesMembers()
-                || (context.isFoundedAnew() && raft.log().last().index() == 0)) {
-            raft.openWith(raft.members());
-            return;
-        }
         Set<Integer> servers = new TreeSet<>(electors.rejoining().keySet());
-        if (!context.isAdmitted()) {
+        if (context.isRejoining()) {
             servers.add(context.self);
         }
         raft.openWith(servers.isEmpty() ? new Operation.Noop() : new Operation.Admit(List.copyOf(servers)));

@@ -18,24 +18,19 @@ final class Following {
     private final Context context;
     private final Raft raft;
     private final Election election;
-    private final Defence defence;
+
     private final CheckpointReceiver receiver;
     private final Runnable stop;
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
     private long leadersCommitIndex;
 
-    Following(
-            Context context,
-            Raft raft,
-            Election election,
-            Defence defence,
-            CheckpointReceiver receiver,
-            Runnable stop) {
+    Following(Context context, Raft raft, Election election, CheckpointReceiver receiver, Runnable stop) {
+
         this.context = context;
         this.raft = raft;
         this.election = election;
-        this.defence = defence;
+
         this.receiver = receiver;
         this.stop = stop;
     }
@@ -54,7 +49,7 @@ final class Following {
             return;
         }
         // The library acknowledges all that it has committed without comparing it with the leader's log.
-        if (request instanceof Message.Beat beat && refusesAt(term, new Position(term, beat.openingIndex()))) {
+        if (request instanceof Message.Beat beat && refusesAt(new Position(term, beat.openingIndex()))) {
             return;
         }
         if (message instanceof Message.Offer offer) {
@@ -85,7 +80,7 @@ final class Following {
                 whole.upTo(raft.log().last().index() + raft.log().room());
         List<Entry> entries = append.entries();
         long overlap = Math.min(committed().index() - append.previous().index(), entries.size());
-        if (refusesAt(term, overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
+        if (refusesAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
             return;
         }
         Message answer = raft.append(leader, term, append);
@@ -108,11 +103,11 @@ final class Following {
     /** The offer's beat begins at or before the checkpoint, and the library answers such a beat with its commit index. */
     private void onOffer(int leader, int term, Message.Offer offer) {
         Position committed = committed();
-        if (refusesAt(term, offer.last())) {
+        if (refusesAt(offer.last())) {
             return;
         }
         if (offer.last().index() > committed.index() && offer.terms().excludes(committed)) {
-            onContradiction(term, committed.index());
+            onContradiction();
             return;
         }
         Message.Append append = offer.beat().asAppend();
@@ -140,8 +135,8 @@ final class Following {
         return Objects.requireNonNull(raft.log().positionAt(raft.commitIndex()));
     }
 
-    /** Refuses a leader whose log contradicts what was committed here, as it can after a forced rejoin. */
-    private boolean refusesAt(int term, Position leaders) {
+    /** Refuses a leader whose log contradicts what was committed here, as it can if the others run on old disks. */
+    private boolean refusesAt(Position leaders) {
         Position committed = committed();
         if (leaders.index() > committed.index()) {
             return false;
@@ -149,19 +144,18 @@ final class Following {
         Position own = raft.log().positionAt(leaders.index());
         boolean contradicts = own == null ? leaders.term() > committed.term() : !own.equals(leaders);
         if (contradicts) {
-            onContradiction(term, leaders.index());
+            onContradiction();
         }
         return contradicts;
     }
 
-    private void onContradiction(int term, long index) {
-        if (!defence.ignoresLeader(term, index)) {
-            LOG.error(
-                    "Group {} went on without commits that this replica holds, so the replica stops. To make it"
-                            + " follow the others, save its data folder and start the server with an empty one.",
-                    context.group);
-            context.log.markOutlived(committed());
-            stop.run();
-        }
+    private void onContradiction() {
+
+        LOG.error(
+                "Group {} went on without commits that this replica holds, so the replica stops. To make it"
+                        + " follow the others, save its data folder and start the server with an empty one.",
+                context.group);
+        context.log.markOutlived(committed());
+        stop.run();
     }
 }

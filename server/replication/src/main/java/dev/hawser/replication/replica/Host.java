@@ -111,20 +111,6 @@ public final class Host implements ReplicaHost {
     }
 
     @Override
-    public synchronized void forget(List<Integer> groups) throws IOException {
-        wal.forget(groups);
-        Disk disk = guarded.unguarded();
-        for (int group : groups) {
-            Stored found = stored.remove(group);
-            if (found != null) {
-                disk.delete(CheckpointFolder.name(group, found.checkpointIndex()));
-            }
-        }
-        disk.syncFolder();
-        groupsOnDisk.removeAll(groups);
-    }
-
-    @Override
     public synchronized void prepareFirstStart(int group, Runnable whenSynced) {
         invariant(!running.containsKey(group), "group %s is prepared before it runs", group);
         var log = new GroupLog(wal, group, HardState.NEW);

@@ -97,7 +97,7 @@ final class LinkTrials {
     }
 
     void onTrial(int leader, int term, Message.Trial trial) {
-        if (term != raft.term() || leader != raft.leader() || !context.isAdmitted()) {
+        if (term != raft.term() || leader != raft.leader() || context.isRejoining()) {
             return;
         }
         attempt = new Attempt(leader, trial.round(), context.loop.nowMicros() + trial.withinMicros(), new TreeMap<>());
@@ -110,7 +110,7 @@ final class LinkTrials {
 
     /** One that may not vote could not help to elect the sender. */
     void onBallast(int from, Message.Ballast ballast) {
-        if (context.isAdmitted()) {
+        if (!context.isRejoining()) {
             context.send(from, new Message.GotBallast(ballast.round(), ballast.piece()));
         }
     }

@@ -96,13 +96,6 @@ public final class GroupLog {
         }
     }
 
-    /** Notes that an operator has given up what lay beyond this position. */
-    public void lowerFloor(Position floor) {
-        if (floor.isBefore(state.floor())) {
-            setFloor(floor);
-        }
-    }
-
     private void setFloor(Position floor) {
         state = new HardState(
                 state.term(),

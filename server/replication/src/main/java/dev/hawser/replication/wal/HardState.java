@@ -28,7 +28,7 @@ public record HardState(
         boolean original) {
     public static final HardState NEW = new HardState(0, 0, false, false, Position.START, Position.START, false, false);
 
-    /** Ends the records of a group of which the disk is to know nothing any more. */
+    /** In a log of format 5, it ends the records of a group that a force had given up. Nothing writes it any more. */
     public static final HardState FORGOTTEN =
             new HardState(0, 0, false, true, Position.START, Position.START, false, false);
 

@@ -75,19 +75,6 @@ public final class WriteAheadLog {
         this.spares = new SpareFiles(guarded, background, settings.segmentBytes());
     }
 
-    /** Drops the groups' entries, states and notes. It blocks, and must come before anything is given to the log's loop. */
-    public void forget(List<Integer> groups) throws IOException {
-        Disk disk = guarded.unguarded();
-        writeFlush(
-                disk,
-                groups.stream()
-                        .map(group -> new LogRecord(group, HardState.FORGOTTEN, 1, List.of()))
-                        .toList());
-        for (int group : groups) {
-            incomplete.remove(disk, group);
-        }
-    }
-
     /** Queues a record. The task runs on the log's loop once it, and all before it, are durable. */
     synchronized void submit(@Nullable LogRecord record, @Nullable Runnable whenSynced) {
         waiting.add(new Write(record, whenSynced));

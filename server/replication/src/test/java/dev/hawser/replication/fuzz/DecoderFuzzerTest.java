@@ -45,8 +45,6 @@ class DecoderFuzzerTest {
                 new Message.Readmit(-7, 9),
                 new Message.Replaced(-7),
                 new Message.Abstention(-5),
-                new Message.Inquiry(),
-                new Message.Holding(true, POSITION),
                 new Message.Compare(POSITION),
                 new Message.Compared(POSITION, true),
                 new Message.Offer(

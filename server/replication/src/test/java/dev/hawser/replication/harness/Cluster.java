@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +23,6 @@ public final class Cluster {
     private final List<Node> nodes = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
     private final Map<Integer, Position> floors = new TreeMap<>();
-    private final Map<Integer, List<Integer>> wanted = new TreeMap<>();
     private boolean hasKeepAliveLoops;
 
     /** Makes servers 1 to {@code servers}, not started yet, of which the first few found each group. */
@@ -96,11 +94,6 @@ public final class Cluster {
         return floors.getOrDefault(group, history(group).size() == 0 ? Position.START : new Position(0, 1));
     }
 
-    /** Returns the voters that the last move was to. */
-    List<Integer> wanted(int group) {
-        return wanted.getOrDefault(group, founders(group));
-    }
-
     /** Sets the floor of group 0, as the directory does at the end of a move. */
     public void setFloor(Position floor) {
         floors.put(0, floor);
@@ -157,7 +150,6 @@ public final class Cluster {
     }
 
     public void moveTo(int group, List<Integer> voters) {
-        wanted.put(group, voters);
         await(
                 "voters " + voters,
                 () -> leader(group)
@@ -168,27 +160,6 @@ public final class Cluster {
                                     && status.learners().isEmpty();
                         })
                         .orElse(false));
-    }
-
-    /** Surveys the running replicas, as an operator's order does, and then gives the order to these. */
-    public void force(int group, List<Node> ordered) {
-        List<Node> running = nodes.stream()
-                .filter(node -> node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.STOPPED)
-                .toList();
-        Reach furthest =
-                running.stream().map(node -> node.replica(group).reach()).reduce(Reach.NONE, Reach::max);
-        Position floor = running.stream()
-                .map(node -> node.replica(group).floorForForce())
-                .reduce(floor(group), Position::max);
-        ordered.forEach(node -> node.replica(group).forceRejoin(furthest, floor));
-    }
-
-    public void force(int... servers) {
-        force(0, IntStream.of(servers).mapToObj(this::node).toList());
-    }
-
-    public void forceAll() {
-        force(0, nodes);
     }
 
     public boolean hasCaughtUp(Node node, int group) {

@@ -18,15 +18,9 @@ public final class History {
         return applied.size();
     }
 
-    /** Forgets the later commands, as an operator has accepted their loss. */
+    /** Forgets the later commands, as all disks have been rolled back. */
     public void giveUpAfter(int count) {
         applied.subList(count, applied.size()).clear();
-    }
-
-    /** Accepts the loss of all that was confirmed, and of the terms. */
-    public void giveUp() {
-        applied.clear();
-        leaderByTerm.clear();
     }
 
     void onApplied(int server, int ordinal, long index, long id) {

@@ -38,8 +38,6 @@ public final class Storm {
 
     private boolean loaded = true;
     private boolean hasTwins;
-    private boolean hasForces;
-    private boolean forcesBesideTwin;
     private @Nullable Node twin;
 
     public Storm(long seed) {
@@ -74,27 +72,12 @@ public final class Storm {
         return this;
     }
 
-    /** Forces servers that have lost nothing, which must lose nothing, until one of them has a stand-in. */
-    public Storm withForces() {
-        hasForces = true;
-        return this;
-    }
-
-    /** Goes on forcing the other servers once one has a stand-in. */
-    public Storm withForcesBesideTwins() {
-        forcesBesideTwin = true;
-        return withForces().withTwins();
-    }
-
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
         load();
         for (int i = 0; i < FAULTS; i++) {
             strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
-            if (hasForces && (twin == null || forcesBesideTwin) && random.nextBoolean()) {
-                force();
-            }
             if (hasTwins) {
                 troubleWithTwin();
             }
@@ -168,15 +151,6 @@ public final class Storm {
         cluster.nodes().stream()
                 .filter(any -> !any.isUp() && random.nextInt(3) == 0)
                 .forEach(Node::restart);
-    }
-
-    private void force() {
-        int group = random.nextInt(cluster.groups());
-        cluster.force(
-                group,
-                cluster.nodes().stream()
-                        .filter(node -> node.isUp() && !forgetful.contains(node.id()) && random.nextInt(4) > 0)
-                        .toList());
     }
 
     private void troubleWithTwin() {

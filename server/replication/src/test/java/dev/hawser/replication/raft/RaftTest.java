@@ -70,8 +70,7 @@ class RaftTest {
         cluster.network().isolate(3);
         cluster.commit(5);
         cluster.runMillis(3_000);
-        cluster.node(3).restart();
-        cluster.force(2, 3);
+
         cluster.node(1).crash();
         cluster.network().heal();
 
@@ -124,7 +123,7 @@ class RaftTest {
     void aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand() {
         var cluster = Cluster.of(3);
         int interval = cluster.settings().checkpointEntries();
-        cluster.node(3).crash();
+        cluster.network().isolate(3);
         cluster.nodes().forEach(node -> node.backgroundLoop().pauseFor(Micros.ofMillis(500)));
         cluster.commit((int) (interval - 3 - cluster.node(1).status().appliedIndex()));
 
@@ -136,8 +135,7 @@ class RaftTest {
         cluster.node(1).propose(0, 10 * cluster.settings().entryBytes());
         cluster.runMillis(20);
         cluster.node(2).crash();
-        cluster.node(3).start();
-        cluster.force(1, 3);
+        cluster.network().heal();
 
         cluster.commit(1);
     }

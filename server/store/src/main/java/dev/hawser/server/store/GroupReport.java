@@ -12,7 +12,7 @@ import java.util.List;
  * @param undecided the attempts that have been in doubt for a noticeable time, oldest first, up to a limit
  * @param hottest known to the leader only
  * @param slowHolders likewise
- * @param lostShares the shares of which a force has left no whole copy, likewise
+ * @param lostShares the shares whose moves its log has lost, likewise
  */
 public record GroupReport(
         long last,

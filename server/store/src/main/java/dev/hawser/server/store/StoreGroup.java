@@ -8,7 +8,6 @@ import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.directory.Command.RecallMoves;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
@@ -121,32 +120,9 @@ public final class StoreGroup {
         shares = latest;
     }
 
-    /** Tells whether it leads a group that has been forced, and serves nobody until the directory has been read in its term. */
-    public boolean awaitsDirectory() {
-        return leader != null && leader.awaitsDirectory();
-    }
-
-    /** Takes the directory's shares, by a version that was asked for in that term. */
-    public void learnAfresh(Shares fresh, long version, int term) {
-        shares = fresh;
-        if (leader != null) {
-            leader.onFreshShares(fresh, version, term);
-        }
-    }
-
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves() {
         return leader == null || shares == null ? List.of() : leader.pursueMoves(shares);
-    }
-
-    /** Returns what a leader should tell the directory of moves that these shares lack. */
-    public List<RecallMoves> movesLostBy(Shares known) {
-        return leader == null ? List.of() : leader.movesLostBy(known);
-    }
-
-    /** Returns the ids that a leader knows to be deleted, though these shares have them in its group. */
-    public List<Integer> deletionsLostBy(Shares known) {
-        return leader == null ? List.of() : leader.deletionsLostBy(known);
     }
 
     public GroupReport report() {

@@ -89,6 +89,12 @@ public final class SimulatedDisk {
         names.values().forEach(content -> content.losePower(dice));
     }
 
+    /** Removes a file from a disk that is not in use. */
+    public void remove(String name) {
+        names.remove(name);
+        durableNames.remove(name);
+    }
+
     /** Returns what a snapshot of the volume would hold. */
     public SimulatedDisk copy() {
         return copy(true);

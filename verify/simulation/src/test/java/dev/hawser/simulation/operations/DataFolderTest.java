@@ -65,7 +65,7 @@ class DataFolderTest {
     }
 
     @Test
-    void copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing() {
+    void copiedFoldersStayStoppedAndStatusSaysToRecover() {
         var site = Site.ofThree();
         site.create(1, "yard");
         site.crash(1, 2, 3);
@@ -75,11 +75,9 @@ class DataFolderTest {
         }
         site.runFor(10);
 
-        assertThat(site.status().problems()).hasSize(7).allMatch(problem -> problem.contains("copied folders"));
-
-        site.admin("force-rejoin", Order.forGroup(null));
-        site.settle();
-        assertThat(site.list(1)).containsExactly("yard");
+        assertThat(site.status().problems())
+                .hasSize(7)
+                .allMatch(problem -> problem.contains("copied folders") && problem.contains("hawser recover"));
     }
 
     @Test
@@ -168,25 +166,20 @@ class DataFolderTest {
     }
 
     @Test
-    void aReplicaWithCommitsThatAForcedGroupLostStopsAndIsReported() {
+    void aGroupWaitsForTheOnlyReplicaThatHasItsLastCommits() {
         var site = Site.running(3, 1, "", "", "");
         site.crash(3);
         site.runFor(3);
-        site.create(1, "lost");
+        site.create(1, "late");
         site.runFor(1);
         site.crash(1, 2);
         site.wipe(2);
         site.start(2);
         site.start(3);
-        site.runFor(3);
-        site.admin("force-rejoin", Order.forGroup(null));
-        site.awaitStatus(status -> status.groups().stream().allMatch(group -> group.leader() != 0));
+        site.runFor(30);
 
-        site.start(1);
-        site.runFor(10);
-
-        assertThat(site.status().problems()).anyMatch(problem -> problem.startsWith("server 1 "));
-        assertThat(site.server(1).isReady()).isFalse();
+        assertThat(site.status().groups()).allMatch(group -> group.leader() == 0);
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("start servers [1]"));
     }
 
     @Test

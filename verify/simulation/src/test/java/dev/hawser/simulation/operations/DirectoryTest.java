@@ -96,7 +96,7 @@ class DirectoryTest {
     }
 
     @Test
-    void aGroupThatHasHadALeaderStartsFromEmptyDisksOnlyWhenForced() {
+    void aGroupThatHasHadALeaderNeverStartsFromEmptyDisks() {
         var site = Site.running(1, 3, "", "", "");
         site.crash(3);
         site.wipe(3);
@@ -106,27 +106,22 @@ class DirectoryTest {
                 .filteredOn(group -> group.leader() == 0)
                 .isNotEmpty();
 
-        site.admin("force-rejoin", Order.forGroup(null));
-
-        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("hawser recover"));
     }
 
     @Test
-    void anOperatorCanGoOnWithoutAServerThatNeverCameBack() {
+    void restartedServersWaitForOneThatHasNotComeBackAndLoseNothing() {
         var site = Site.ofThree();
         site.create(1, "yard");
-        assertThatThrownBy(() -> site.admin("force-rejoin", Order.forGroup(1))).hasMessageContaining("has a leader");
         site.crash(1, 2, 3);
         site.start(1);
         site.runFor(2);
-        assertThatThrownBy(() -> site.admin("force-rejoin", Order.forGroup(null)))
-                .hasMessageContaining("needs a majority");
         site.start(2);
         site.runFor(10);
         assertThat(site.status().groups()).extracting(GroupStatus::leader).containsOnly(0);
-        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("force-rejoin --group 4"));
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("hawser recover"));
 
-        site.admin("force-rejoin", Order.forGroup(null));
+        site.start(3);
 
         site.awaitStatus(status -> status.groups().stream().allMatch(group -> group.leader() != 0));
         assertThat(site.create(2, "berth").get(0).id()).isGreaterThan(1);
@@ -134,7 +129,7 @@ class DirectoryTest {
     }
 
     @Test
-    void anEmptyStandInLetsTheGroupsStartWithoutForce() {
+    void anEmptyStandInLetsTheGroupsStart() {
         var site = Site.ofThree();
         site.create(1, "yard");
         site.crash(1, 2, 3);
@@ -213,7 +208,7 @@ class DirectoryTest {
     }
 
     @Test
-    void aMajorityOfEmptyDisksStartsAGroupOnlyByForce() {
+    void aMajorityOfEmptyDisksStartsNoGroup() {
         var site = Site.ofThree();
         site.create(1, "yard");
         site.runFor(1);
@@ -223,29 +218,7 @@ class DirectoryTest {
         List.of(1, 2, 3).forEach(site::start);
         site.runFor(10);
         assertThat(site.status().groups()).extracting(GroupStatus::leader).containsOnly(0);
-        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("force-rejoin --group 4"));
-
-        site.admin("force-rejoin", Order.forGroup(null));
-
-        assertThat(site.settle().problems()).isEmpty();
-        assertThat(site.list(1)).containsExactly("yard");
-    }
-
-    @Test
-    void aForcedDirectoryGoesOnFromTheNewestCopyAndReusesNoShareId() {
-        var site = Site.running(1, 3, "", "", "");
-        site.create(2, "yard", "berth");
-        site.runFor(1);
-        int holder = site.status().groups().get(0).leader();
-        site.crash(holder);
-        site.wipe(holder);
-        site.start(holder);
-        site.runFor(3);
-
-        site.admin("force-rejoin", Order.forGroup(0));
-
-        assertThat(site.create(2, "gate").get(0).id()).isGreaterThan(2);
-        assertThat(site.list(3)).containsExactly("berth", "gate", "yard");
+        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("hawser recover"));
     }
 
     @Test

@@ -253,7 +253,7 @@ final class Site {
     }
 
     ClusterStatus status() {
-        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class);
+        return Json.read(admin("status", Order.forServer(0)), ClusterStatus.class);
     }
 
     /** Waits until every replica and leader is in its place, and has stayed there. */

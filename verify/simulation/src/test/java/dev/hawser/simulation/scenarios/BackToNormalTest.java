@@ -283,7 +283,7 @@ class BackToNormalTest {
     }
 
     private ClusterStatus status() {
-        return Json.read(admin("status", Order.forGroup(null)), ClusterStatus.class);
+        return Json.read(admin("status", Order.forServer(0)), ClusterStatus.class);
     }
 
     /** Asks the last gateway, which is on the larger side of the partition. */

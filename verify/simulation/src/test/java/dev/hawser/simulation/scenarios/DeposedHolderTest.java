@@ -12,8 +12,6 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +23,7 @@ class DeposedHolderTest {
     private final SimulatedClient writer = story.connect();
 
     @Test
-    void aDeposedLeaderThatFindsNoCopyOfAShareEndsNoMove() {
+    void aDeposedLeaderThatLacksAShareEndsNoMoveAndStopsNobody() {
         add(100);
         order(1);
         SimulatedServer sleeper = story.leaderOf(SHARE);
@@ -38,20 +36,10 @@ class DeposedHolderTest {
         order(2);
         assertThat(entry().group()).isEqualTo(2);
 
-        // The move back is held open while the sleeper wakes, and hears that group 1 has freed its copy.
+        // The move back is held open while the sleeper wakes.
         Runnable mendPieces = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
         order(1);
-        List<byte[]> answers = new ArrayList<>();
-        story.cluster.meshes().tap((from, to, parcel) -> {
-            // Group 1 may still take the sleeper for the leader.
-            if (Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.Holding.class::isInstance)) {
-                answers.add(parcel);
-                story.cluster.meshes().deliverLate(from, new Mailbox(sleeper.id(), to.kind(), to.number()), parcel);
-            }
-            return true;
-        });
         story.passMillis(6_000);
-        assertThat(answers).as("the answers to the sleeper").isNotEmpty();
         assertThat(entry().isMoving())
                 .as("the move that neither group's log has ended is under way")
                 .isTrue();
@@ -63,6 +51,7 @@ class DeposedHolderTest {
         add(10);
         assertThat(writer.share(SHARE).counter("boxes").get(writer.hawser().snapshot()))
                 .isEqualTo(110);
+        story.cluster.awaitReady();
     }
 
     private ShareEntry entry() {

@@ -28,7 +28,6 @@ import dev.hawser.simulation.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -36,125 +35,6 @@ import org.junit.jupiter.api.Test;
 class ForkedDirectoryTest {
     private final Dice dice = new Dice(1);
     private SimulatedCluster cluster = start(Shape.plain(3, 3, 1));
-
-    @Test
-    void aGatewayThatWasOffDuringAForceTakesTheForcedDirectory() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        putBack(List.of(2, 3, other.id()), copies);
-        force(other);
-        put(other, "payroll", "salary");
-
-        gateway.start();
-        passSeconds(3);
-
-        assertThat(gateway.catalog().share("public")).isNull();
-        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
-        assertThat(keys(gateway, "public")).isEmpty();
-    }
-
-    @Test
-    void aForceCountsThoughAllReplicasRestartBeforeItIsLogged() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
-        int lostId = Objects.requireNonNull(gateway.catalog().share("public")).id();
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT);
-        putBack(List.of(1, 2, 3, other.id()), copies);
-        force(other);
-
-        cluster.stores().forEach(SimulatedServer::cutPower);
-        mend.run();
-        cluster.stores().forEach(SimulatedServer::start);
-        passSeconds(5);
-        put(other, "payroll", "salary");
-        gateway.start();
-        passSeconds(3);
-
-        assertThat(Objects.requireNonNull(other.catalog().share("payroll")).id())
-                .isNotEqualTo(lostId);
-        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
-        assertThat(status(gateway).problems()).isEmpty();
-    }
-
-    @Test
-    void aNewShareDoesNotGetTheObjectsOfOneThatTheDirectoryHasLost() {
-        cluster = start(Shape.plain(1, 2, 2));
-        SimulatedServer gateway = cluster.gateways().get(0);
-        int directory = status(gateway).groups().get(0).leader();
-        SimulatedServer holder = cluster.server(status(gateway).groups().get(2).leader());
-        assertThat(holder.id()).isNotEqualTo(directory);
-        put(gateway, "first", "takes group 1");
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "payroll", "salary");
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        putBack(List.of(gateway.id()), copies);
-        cluster.server(directory).swapDisk(new SimulatedDisk(dice.fork()));
-        cluster.server(directory).start();
-        passSeconds(3);
-        admin(gateway, "force-rejoin", Order.forGroup(0));
-        admin(gateway, "force-rejoin", Order.forGroup(1));
-        passSeconds(7);
-
-        holder.start();
-        passSeconds(3);
-
-        assertThat(keys(gateway, "public")).isEmpty();
-        assertThat(status(gateway).problems()).isEmpty();
-    }
-
-    /** The lost history has got further than the forced one, so the copy's version is higher than that of the deletion's ticket. */
-    @Test
-    void aGroupDoesNotVouchForAHistoryThatAForceHasLost() {
-        cluster = start(Shape.plain(1, 2, 2));
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        SimulatedServer directory =
-                cluster.server(status(gateway).groups().get(0).leader());
-        SimulatedServer holder = cluster.server(status(gateway).groups().get(2).leader());
-        put(gateway, "first", "takes group 1");
-        SimulatedClient creator = put(gateway, "yard", "box");
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        for (int i = 0; i < 20; i++) {
-            await(creator.hawser().deleteAsync("absent"));
-        }
-        cluster.meshes()
-                .tap((from, to, parcel) -> (from == gateway.id()) == (to.server() == gateway.id())
-                        || messagesForServer(to, parcel).stream()
-                                .noneMatch(message -> message instanceof ToServer.DirectoryUpdate
-                                        || message instanceof ToServer.OtherHistory
-                                        || message instanceof ToServer.Decided));
-        List.of(directory, holder, other).forEach(SimulatedServer::cutPower);
-        putBack(List.of(other.id()), copies);
-        directory.swapDisk(new SimulatedDisk(dice.fork()));
-        directory.start();
-        passSeconds(3);
-        admin(other, "force-rejoin", Order.forGroup(0));
-        admin(other, "force-rejoin", Order.forGroup(1));
-        passSeconds(7);
-        holder.start();
-        passSeconds(3);
-        // The force may have lost a move, so that a ticket would be noted in another group.
-        assertThat(keeps(gateway, "yard")).isFalse();
-
-        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.Delete);
-        var deletion = cluster.connect(cluster.newClient(0, List.of(other)), List.of())
-                .hawser()
-                .deleteAsync("yard");
-        passSeconds(15);
-        assertThat(deletion).isCompletedExceptionally();
-        assertThat(Objects.requireNonNull(other.catalog().share("yard")).deleting())
-                .isTrue();
-        assertThat(Objects.requireNonNull(gateway.catalog().share("yard")).deleting())
-                .isFalse();
-
-        assertThat(keeps(gateway, "yard")).isFalse();
-    }
 
     @Test
     void aGroupOnAnOldDiskDoesNotVouchForAShareWhoseDeletionItHadNoted() {
@@ -168,73 +48,6 @@ class ForkedDirectoryTest {
         cluster = start(Shape.plain(3, 6, 2));
 
         assertThat(keepsAShareThatIsThenDeleted(List.of(4, 5), List.of(6))).isFalse();
-    }
-
-    @Test
-    void aForceOfTheDirectoryDoesNotExcuseWhatAnotherGroupHasLost() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
-        passSeconds(2);
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        Runnable mend = cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT);
-        putBack(List.of(1, 2, 3, other.id()), copies);
-        admin(other, "force-rejoin", Order.forGroup(0));
-        mend.run();
-        passSeconds(7);
-
-        gateway.start();
-        passSeconds(3);
-
-        assertThat(status(gateway).problems()).anyMatch(problem -> problem.contains("stays stopped"));
-    }
-
-    /** The gateway loses power just after it has taken the forced directory. */
-    @Test
-    void aGroupIsNotHeldToTheCommitsOfALostOneWithItsNumber() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        int groups = cluster.shape().groups();
-        admin(gateway, "grow", Order.forGroups(groups + 1));
-        put(gateway, "public", "notice");
-        passSeconds(5);
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        putBack(List.of(2, 3, other.id()), copies);
-        force(other);
-        putBack(List.of(1), copies);
-        gateway.start();
-        assertThat(cluster.timeline()
-                        .runUntil(
-                                () -> gateway.isReady() && gateway.catalog().share("public") == null,
-                                Micros.ofSeconds(5)))
-                .isTrue();
-        cluster.timeline().runFor(Micros.ofMillis(100));
-        gateway.cutPower();
-        gateway.start();
-
-        admin(other, "grow", Order.forGroups(groups + 1));
-        passSeconds(10);
-
-        assertThat(status(gateway).groups()).hasSize(groups + 2).allMatch(group -> group.leader() != 0);
-    }
-
-    @Test
-    void aStoreThatWasLeftBehindByAForceStopsAlone() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        putBack(List.of(2, 3, gateway.id()), copies);
-        force(gateway);
-
-        cluster.server(1).start();
-        passSeconds(3);
-
-        assertHasStopped(cluster.server(1));
-        assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("server 1 has stopped"));
-        put(gateway, "payroll", "salary");
     }
 
     @Test
@@ -331,10 +144,9 @@ class ForkedDirectoryTest {
         passSeconds(5);
         // The data group remembers more eras.
         assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("group 1 stays stopped"));
-        force(gateway);
 
         assertThat(gateway.catalog().share("public")).isNull();
-        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
+        assertThat(gateway.catalog().share("payroll")).isNotNull();
         assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
     }
 
@@ -364,70 +176,6 @@ class ForkedDirectoryTest {
         assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("server 1 has stopped"));
         assertThat(present).allMatch(SimulatedServer::isReady);
         assertThat(keys(gateway, "yard")).containsOnlyKeys("early", "late");
-    }
-
-    /** One replica has run on, but has missed the last versions. It misses the order too. */
-    @Test
-    void aForceCountsAlsoIfItsOrderMissesTheReplicaThatWins() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(other, "yard", "box");
-        Runnable mend = cluster.network()
-                .partition(
-                        host -> List.of(cluster.server(3).host(), other.host()).contains(host),
-                        host -> SimulatedServer.isServer(host)
-                                && !List.of(cluster.server(3).host(), other.host())
-                                        .contains(host));
-        passSeconds(5);
-        put(gateway, "public", "notice");
-        List.of(cluster.server(1), cluster.server(2), gateway).forEach(SimulatedServer::cutPower);
-        mend.run();
-        putBack(List.of(2), copies);
-        Runnable hear = cluster.meshes().tap((from, to, parcel) -> to.server() != 3 || !isAnOrderToForce(to, parcel));
-        force(other);
-        passSeconds(5);
-        hear.run();
-
-        put(other, "payroll", "salary");
-
-        gateway.start();
-        passSeconds(3);
-
-        assertThat(cluster.server(3).isReady()).isTrue();
-        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
-    }
-
-    /** The only server that it hears at first has the versions that the force has lost. */
-    @Test
-    void aStandInThatFetchesTheLostDirectoryGivesItUpOrStopsAlone() {
-        SimulatedServer gateway = cluster.gateways().get(0);
-        SimulatedServer other = addServer(false);
-        SimulatedServer standIn = cluster.server(1);
-        List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
-        cluster.servers().forEach(SimulatedServer::cutPower);
-        putBack(List.of(2, 3, other.id()), copies);
-        force(other);
-        put(other, "payroll", "salary");
-        List<String> late = List.of(gateway.host(), standIn.host());
-        Runnable meet = cluster.network().partition(late::contains, host -> !late.contains(host));
-        standIn.swapDisk(new SimulatedDisk(dice.fork()));
-        List.of(gateway, standIn).forEach(SimulatedServer::start);
-        passSeconds(3);
-        assertThat(standIn.catalog().share("public")).isNotNull();
-
-        meet.run();
-        passSeconds(5);
-
-        // That depends on whether the forced log or a heartbeat reaches it first.
-        if (standIn.catalog().fork() != null) {
-            standIn.swapDisk(new SimulatedDisk(dice.fork()));
-            standIn.start();
-        }
-        cluster.awaitReady();
-        assertThat(standIn.catalog().share("public")).isNull();
-        assertThat(keys(gateway, "payroll")).containsOnlyKeys("salary");
     }
 
     /** The cluster was copied while it was off, so neither side went further in the last era that they have in common. */
@@ -515,10 +263,6 @@ class ForkedDirectoryTest {
         return await(keeping);
     }
 
-    private static boolean isAnOrderToForce(Mailbox to, byte[] parcel) {
-        return messagesForServer(to, parcel).stream().anyMatch(ToServer.ForceRejoin.class::isInstance);
-    }
-
     private static List<ToServer> messagesForServer(Mailbox to, byte[] parcel) {
         List<ToServer> messages = new ArrayList<>();
         if (to.kind() == Mailbox.Kind.SERVER) {
@@ -532,11 +276,6 @@ class ForkedDirectoryTest {
             }
         }
         return messages;
-    }
-
-    /** Tells whether the gateway promises that no earlier deletion can strike the share. */
-    private boolean keeps(SimulatedServer gateway, String share) {
-        return await(askToKeep(gateway, share));
     }
 
     private CompletableFuture<Boolean> askToKeep(SimulatedServer gateway, String share) {
@@ -582,13 +321,8 @@ class ForkedDirectoryTest {
         passSeconds(3);
     }
 
-    private void force(SimulatedServer via) {
-        admin(via, "force-rejoin", Order.forGroup(null));
-        passSeconds(7);
-    }
-
     private ClusterStatus status(SimulatedServer via) {
-        return Json.read(admin(via, "status", Order.forGroup(null)), ClusterStatus.class);
+        return Json.read(admin(via, "status", Order.forServer(0)), ClusterStatus.class);
     }
 
     private String admin(SimulatedServer via, String command, Order order) {

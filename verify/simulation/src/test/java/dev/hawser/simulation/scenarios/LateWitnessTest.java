@@ -58,7 +58,7 @@ class LateWitnessTest {
         assertTheWitnessStopsTheFork();
     }
 
-    /** A force skips a thousand terms or more, and the directory has by then forgotten the witness's era. */
+    /** The directory has by then forgotten the witness's era. */
     @Test
     void itDoesSoAfterAThousandElections() {
         cluster = start(1);
@@ -94,22 +94,6 @@ class LateWitnessTest {
         putBackAndCommit(old);
 
         assertTheWitnessStopsTheFork();
-    }
-
-    @Test
-    void aWitnessThatWasOffDuringAForceStopsNothing() {
-        loseACommitTo(copyDisks());
-        cluster.server(1).cutPower();
-        cluster.server(2).cutPower();
-        cluster.server(2).start();
-        passSeconds(3);
-        admin("force-rejoin");
-        passSeconds(7);
-
-        witness().start();
-        passSeconds(3);
-
-        put("later");
     }
 
     @Test
@@ -169,10 +153,8 @@ class LateWitnessTest {
         assertHasStopped();
 
         witness().start();
-        admin("force-rejoin");
         passSeconds(10);
-        assertThat(keys()).containsOnly("early", "forked");
-        assertThat(status().problems()).isEmpty();
+        assertHasStopped();
     }
 
     private void assertHasStopped() {

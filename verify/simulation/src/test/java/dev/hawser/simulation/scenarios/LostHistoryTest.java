@@ -31,27 +31,20 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A force, or putting all disks back, loses commits. Nothing that is lost may be shown, or built upon, afterwards. */
+/** Putting all disks back loses commits. Nothing that is lost may be shown, or built upon, afterwards. */
 class LostHistoryTest {
     private static final List<String> YARD = List.of("yard");
 
     private Dice dice = new Dice(1);
     private SimulatedCluster cluster = start(Shape.plain(3, 3, 2));
 
-    private enum Loss {
-        FORCE,
-        ROLLBACK
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aGatewayThatRunsOnServesOnlyWhatSurvived(Loss loss) {
+    @Test
+    void aGatewayThatRunsOnServesOnlyWhatSurvived() {
         SimulatedClient old = connectWithABox();
-        lose(loss, () -> {
+        lose(() -> {
             move(old, "A-2");
             for (int i = 0; i < 500; i++) {
                 move(old, "B-" + i);
@@ -65,13 +58,12 @@ class LostHistoryTest {
         assertThat(entries(connect())).containsOnlyKeys("A-3");
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aProcessThatRunsOnIsClosedAndCommitsNothingOnWhatWasLost(Loss loss) {
+    @Test
+    void aProcessThatRunsOnIsClosedAndCommitsNothingOnWhatWasLost() {
         SimulatedClient old = connectWithABox();
         List<Snapshot> watched = new ArrayList<>();
         old.hawser().watch(old.loop(), (snapshot, changes) -> watched.add(snapshot));
-        lose(loss, () -> move(old, "A-2"));
+        lose(() -> move(old, "A-2"));
 
         assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
         assertThat(watched.get(watched.size() - 1).unavailableShares()).containsExactly("yard");
@@ -80,11 +72,10 @@ class LostHistoryTest {
         assertThat(entries(connect())).containsOnlyKeys("A-1");
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aProcessThatReturnsLateToRestartedGatewaysIsClosed(Loss loss) {
+    @Test
+    void aProcessThatReturnsLateToRestartedGatewaysIsClosed() {
         SimulatedClient old = connectWithABox();
-        lose(loss, () -> {
+        lose(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
             cluster.gateways().forEach(SimulatedServer::cutPower);
@@ -106,7 +97,7 @@ class LostHistoryTest {
     @Test
     void aProcessThatIsHoursAheadOfItsClusterIsClosed() {
         SimulatedClient old = connectWithABox();
-        lose(Loss.ROLLBACK, () -> {
+        lose(() -> {
             cluster.jumpClock(cluster.stores().get(0).process(), Micros.ofSeconds(7_200));
             passSeconds(10);
             move(old, "A-2");
@@ -130,14 +121,13 @@ class LostHistoryTest {
         assertThat(entries(connect())).containsOnlyKeys("A-1");
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aProcessThatSawNothingOfTheLossCarriesOn(Loss loss) {
+    @Test
+    void aProcessThatSawNothingOfTheLossCarriesOn() {
         SimulatedClient other = connectWithABox();
         SimulatedClient away = connect();
         Runnable mend = cluster.network().partition(away.name()::equals, SimulatedServer::isServer);
         passSeconds(12);
-        lose(loss, () -> move(other, "A-2"));
+        lose(() -> move(other, "A-2"));
 
         mend.run();
         passSeconds(10);
@@ -163,11 +153,10 @@ class LostHistoryTest {
     }
 
     /** The share's new group knows nothing of the loss, and the group that does is out of reach. */
-    @ParameterizedTest
-    @EnumSource
-    void aProcessBuildsNothingOnWhatWasLostOfAShareThatHasMovedSince(Loss loss) {
+    @Test
+    void aProcessBuildsNothingOnWhatWasLostOfAShareThatHasMovedSince() {
         SimulatedClient old = connectWithABox();
-        lose(loss, () -> {
+        lose(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
         });
@@ -179,12 +168,11 @@ class LostHistoryTest {
         assertBuildsOnlyOnWhatSurvived(old);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aGatewayServesNothingThatWasLostOfAShareThatHasMovedSince(Loss loss) {
+    @Test
+    void aGatewayServesNothingThatWasLostOfAShareThatHasMovedSince() {
         SimulatedClient old = connectWithABox();
         SimulatedServer gateway = cluster.gateways().get(0);
-        lose(loss, () -> {
+        lose(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
             gateway.process().pause(Micros.ofSeconds(600));
@@ -207,7 +195,7 @@ class LostHistoryTest {
                 .runAsync(tx -> IntStream.range(0, 300).forEach(i -> photos.put(tx, i, "x".repeat(1_000)))));
         SimulatedClient cab = cluster.connect(List.of());
         cluster.links().throttle(cab.name(), 32_000);
-        lose(Loss.FORCE, () -> {
+        lose(() -> {
             move(office, "A-2");
             var unused = cab.open(YARD);
             passSeconds(5);
@@ -326,7 +314,7 @@ class LostHistoryTest {
         processes.forEach(process -> keepMoving(process, 0));
         cluster.timeline().runFor(dice.scaled(1_000, 500_000));
 
-        lose(dice.chance(0.5) ? Loss.FORCE : Loss.ROLLBACK, () -> {
+        lose(() -> {
             cluster.timeline().runFor(dice.scaled(100, 500_000));
             if (dice.chance(0.5)) {
                 cluster.gateways().get(0).process().pause(dice.scaled(100_000, 10_000_000));
@@ -359,23 +347,10 @@ class LostHistoryTest {
         });
     }
 
-    private void lose(Loss loss, Runnable work) {
+    private void lose(Runnable work) {
         List<SimulatedDisk> copies = copyDisks();
-        List<SimulatedServer> stores = cluster.stores();
         work.run();
-        if (loss == Loss.ROLLBACK) {
-            putBack(copies);
-            return;
-        }
-        // The first store has burnt, and the others have only old disks.
-        stores.get(0).cutPower();
-        for (int i = 1; i < stores.size(); i++) {
-            stores.get(i).swapDisk(copies.get(i));
-        }
-        stores.subList(1, stores.size()).forEach(SimulatedServer::start);
-        passSeconds(3);
-        assertThat(admin(stores.get(1), "force-rejoin", Order.forGroup(null))).contains("told to vote");
-        passSeconds(7);
+        putBack(copies);
     }
 
     private String admin(SimulatedServer via, String command, Order order) {

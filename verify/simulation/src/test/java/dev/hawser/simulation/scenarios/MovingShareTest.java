@@ -27,8 +27,6 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.workload.Plan;
-import dev.hawser.simulation.world.Dice;
-import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -316,60 +314,6 @@ class MovingShareTest {
         mend.run();
         bringBack.run();
         story.recoverAndJudge(sender, witness, writer);
-    }
-
-    @Test
-    void aSourceThatIsForcedToGoOnWithoutItsLogTakesTheDirectorysWordForTheMove() {
-        Scenario lone = loseTheLogAfterAMove(SOURCE);
-
-        assertTakesCommitsAndMoves(lone);
-    }
-
-    @Test
-    void aTargetThatIsForcedToGoOnWithoutItsLogServesTheShareOnlyOnceItIsMadeAnew() {
-        Scenario lone = loseTheLogAfterAMove(TARGET);
-        SimulatedClient console = lone.cluster.newClient(0);
-        lone.passMillis(1_000);
-        assertThat(lone.await(console.hawser().adminAsync("status", "{}"))).contains("no whole copy of share");
-
-        lone.await(console.hawser().deleteAsync(MOVING));
-        lone.await(console.hawser().createAsync(List.of(MOVING)));
-        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, TARGET))));
-        lone.passMillis(1_000);
-
-        assertTakesCommitsAndMoves(lone);
-    }
-
-    private static Scenario loseTheLogAfterAMove(int group) {
-        var lone = new Scenario(1, 4, 3);
-        lone.connect();
-        SimulatedClient console = lone.cluster.newClient(0);
-        SimulatedServer store = lone.leaderOf(lone.shares.get(group - 1));
-        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, TARGET))));
-        lone.passMillis(1_000);
-
-        store.swapDisk(new SimulatedDisk(new Dice(1)));
-        store.start();
-        lone.passMillis(3_000);
-        lone.await(console.hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(null))));
-        lone.gateway().kill();
-        lone.gateway().start();
-        lone.cluster.awaitReady();
-        return lone;
-    }
-
-    private void assertTakesCommitsAndMoves(Scenario lone) {
-        SimulatedClient console = lone.cluster.newClient(0);
-        var writer = new Writer(lone, List.of(MOVING));
-        writer.repeat("add", tx -> writer.share(MOVING).counter("n").add(tx, 1));
-        lone.await(console.hawser().adminAsync("move", Json.write(Order.forMove(MOVING, SOURCE))));
-        lone.passMillis(1_000);
-        writer.stop();
-        lone.passMillis(100);
-        assertThat(lone.gateway().catalog().share(MOVING))
-                .extracting(ShareEntry::group)
-                .isEqualTo(SOURCE);
-        assertThat(count(writer.client, "n")).isEqualTo(writer.commits).isPositive();
     }
 
     @Test

@@ -63,7 +63,8 @@ class RemovingAServerTest {
 
         assertThat(status.problems()).noneMatch(problem -> problem.contains("is electing"));
         if (status.groups().get(0).leader() == 0) {
-            assertThat(status.problems()).anyMatch(problem -> problem.contains("force-rejoin --group 0"));
+            assertThat(status.problems())
+                    .anyMatch(problem -> problem.startsWith("group 0") && problem.contains("hawser recover"));
         }
     }
 

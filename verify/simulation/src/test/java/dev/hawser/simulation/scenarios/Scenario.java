@@ -51,7 +51,11 @@ final class Scenario {
     }
 
     Scenario(Shape shape) {
-        var dice = new Dice(1);
+        this(shape, 1);
+    }
+
+    Scenario(Shape shape, long seed) {
+        var dice = new Dice(seed);
         cluster = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
@@ -147,6 +151,15 @@ final class Scenario {
 
     void passMillis(long millis) {
         cluster.timeline().runFor(Micros.ofMillis(millis));
+    }
+
+    /** Restarts all servers without what they have witnessed, so that none can tell that another's disk is old. */
+    void restartWithoutWitnesses() {
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        for (SimulatedServer server : cluster.servers()) {
+            server.disk().remove("witness");
+            server.start();
+        }
     }
 
     /** Starts whatever is down, demands a full recovery, and has both oracles judge the whole story. */

@@ -45,10 +45,13 @@ class SlowLeaderTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
     void norForAMoment() {
-        int calm = slowAServerUntilItHasLostTheLead();
+        for (long seed = 1; seed <= 8; seed++) {
+            start(Shape.plain(3, 3, 3), seed);
+            int calm = slowAServerUntilItHasLostTheLead();
 
-        for (int second = 0; second < 8; second++) {
-            assertThat(commitsInASecond()).isGreaterThan(calm * 8 / 10);
+            for (int second = 0; second < 8; second++) {
+                assertThat(commitsInASecond()).isGreaterThan(calm * 8 / 10);
+            }
         }
     }
 
@@ -116,7 +119,11 @@ class SlowLeaderTest {
     }
 
     private void start(Shape shape) {
-        story = new Scenario(shape);
+        start(shape, 1);
+    }
+
+    private void start(Shape shape, long seed) {
+        story = new Scenario(shape, seed);
         writers = new Writers(story, 2)
                 .repeat(
                         "count",

@@ -6,7 +6,6 @@ import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
-import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -37,7 +36,7 @@ class SoleVoterTest {
     }
 
     @Test
-    void itStaysStoppedIfOthersKnowBetterUntilItIsForced() {
+    void itStaysStoppedIfOthersKnowBetter() {
         for (int start = 0; start < 2; start++) {
             store.cutPower();
             store.start();
@@ -46,14 +45,7 @@ class SoleVoterTest {
         }
         assertThat(add()).isInstanceOf(Outcome.Refused.class);
 
-        story.await(
-                story.cluster.connect(List.of()).hawser().adminAsync("force-rejoin", Json.write(Order.forGroup(null))));
-        story.passMillis(10_000);
-        store.cutPower();
-        store.start();
-        story.passMillis(5_000);
-
-        assertThat(problems()).isEmpty();
+        assertThat(problems()).anyMatch(problem -> problem.contains("hawser recover"));
     }
 
     @Test

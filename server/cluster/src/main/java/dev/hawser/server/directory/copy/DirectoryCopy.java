@@ -11,7 +11,6 @@ import dev.hawser.server.directory.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +21,11 @@ import org.slf4j.LoggerFactory;
  * The newest version of the directory that this server has heard of, and the newest that it has saved. Any thread may
  * read them; all else happens on the server's control loop.
  *
- * <p>It builds only on versions of its own {@link History}. One that an operator has forced replaces it whole. If it meets any other that
- * may be the true one, the server stops.
+ * <p>It builds only on versions of its own {@link History}. If it meets another that may be the true one, the server stops.
  */
 public final class DirectoryCopy {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryCopy.class);
     private static final long SAVE_RETRY_MICROS = Micros.ofSeconds(5);
-
-    private static final String FORKED =
-            "of another history of the directory. Some servers have been started from old disks. See 'Two histories'"
-                    + " in docs/operations.md";
-    private static final String LEFT_BEHIND =
-            "that the directory was forced to go on without some versions. Its data folder may have the only copies of"
-                    + " some groups, so keep it. Ask a server that goes on for 'hawser status'";
 
     private final int self;
     private final Loop loop;
@@ -48,15 +39,11 @@ public final class DirectoryCopy {
     private @Nullable CompletableFuture<Void> closed;
     private final List<Runnable> onReplaced = new ArrayList<>();
     private final List<Runnable> onFork = new ArrayList<>();
-    private final List<Runnable> onForced = new ArrayList<>();
     private volatile @Nullable Problem fork;
     private @Nullable History rival;
     private @Nullable History beaten;
-    private @Nullable LeftBehind leftBehind;
-    private @Nullable Directory forced;
     private boolean wantsWhole;
     private boolean saving;
-    private boolean hasSavedForced;
 
     public DirectoryCopy(int self, Loop loop, Loop diskLoop, DirectoryFile file) {
         this.self = self;
@@ -98,7 +85,7 @@ public final class DirectoryCopy {
         onSaved.add(listener);
     }
 
-    /** Tells the listener when the copy has been replaced by one of another history, in which ids may mean other things. */
+    /** Tells the listener when the copy has been replaced by one that may be of another history, in which ids may mean other things. */
     public void onReplaced(Runnable listener) {
         onReplaced.add(listener);
     }
@@ -106,11 +93,6 @@ public final class DirectoryCopy {
     /** Tells the listener when the server must stop serving, voting and discarding. */
     public void onFork(Runnable listener) {
         onFork.add(listener);
-    }
-
-    /** Tells the listener when a server that a force has stopped first has the {@linkplain #forced forced directory}. */
-    public void onForced(Runnable listener) {
-        onForced.add(listener);
     }
 
     /** Returns why the server has stopped, if it has met another history that may be the true one. That lasts until it restarts. */
@@ -121,23 +103,6 @@ public final class DirectoryCopy {
     /** Returns the history that has stopped the server, if one has. */
     public @Nullable History rival() {
         return rival;
-    }
-
-    /** Returns what this server holds, if a force has stopped it. */
-    public @Nullable LeftBehind leftBehind() {
-        return leftBehind;
-    }
-
-    /** Returns the newest version that it has of the forced directory, if a force has stopped this server. */
-    public @Nullable Directory forced() {
-        return forced;
-    }
-
-    /** Tells whether a force has stopped this server, and the bookmark may be of a forced version that it lacks. */
-    public boolean lacksForced(Bookmark bookmark) {
-        return leftBehind != null
-                && !agreesWith(bookmark)
-                && (forced == null || !forced.history().holds(bookmark));
     }
 
     /** Tells whether the bookmark lies in the copy's history. */
@@ -159,7 +124,7 @@ public final class DirectoryCopy {
 
     /** Returns the revision of the shares that an update may build on. */
     public long knownRevision() {
-        return wantsWhole || leftBehind != null ? 0 : shares().revision();
+        return wantsWhole ? 0 : shares().revision();
     }
 
     /** Takes an update from another server. */
@@ -173,64 +138,18 @@ public final class DirectoryCopy {
             return;
         }
         History other = known.historyOf(update);
-        if (other != null && leftBehind != null) {
-            Directory later = isLaterForced(known, other) ? Directory.decodeUpdate(update, Shares.NONE) : null;
-            if (later != null) {
-                noteForced(leftBehind, later);
-            }
-            return;
-        }
         if (other == null || !meet(from, other)) {
             return;
         }
-        boolean isAhead = known.history().relationOf(other) == History.Relation.AHEAD;
-        boolean isSurelyAhead = isAhead && !other.hasForgotten(known.version());
+        boolean isSurelyAhead = !other.hasForgotten(known.version());
         Directory decoded = Directory.decodeUpdate(update, isSurelyAhead ? known.shares() : Shares.NONE);
         if (decoded == null) {
             wantsWhole = !isSurelyAhead;
         } else if (isSurelyAhead) {
             take(decoded);
-        } else if (isAhead || LeftBehind.of(self, known).fits(decoded.layout())) {
-            replace(decoded);
         } else {
-            stopBehind(known, other, from);
-            noteForced(LeftBehind.of(self, known), decoded);
+            replace(decoded);
         }
-    }
-
-    private boolean isLaterForced(Directory known, History other) {
-        History.Relation toLast = (forced == null ? known : forced).history().relationOf(other);
-        return known.history().relationOf(other) == History.Relation.FORCED
-                && (toLast == History.Relation.AHEAD || toLast == History.Relation.FORCED);
-    }
-
-    /** A store that must first set some groups aside does so at its next start, by a {@link Changeover}. */
-    private void noteForced(LeftBehind held, Directory directory) {
-        boolean isFirst = forced == null;
-        forced = directory;
-        if (isFirst) {
-            onForced.forEach(Runnable::run);
-        }
-        if (!held.fits(directory.layout()) && held.fitsWithoutGivenUp(directory.layout(), self)) {
-            saveForced();
-        }
-    }
-
-    /** One version will do, and the server hears of later ones once it has started. */
-    private void saveForced() {
-        Directory directory = Objects.requireNonNull(forced);
-        if (hasSavedForced || closed != null) {
-            return;
-        }
-        hasSavedForced = true;
-        diskLoop.execute(() -> {
-            try {
-                file.saveForced(directory);
-            } catch (IOException failure) {
-                LOG.error("Cannot save the forced directory: {}", failure.toString());
-                saveFailure = failure.toString();
-            }
-        });
     }
 
     /** Hears of another server's history, and tells whether that server's directory is wanted here. */
@@ -247,12 +166,9 @@ public final class DirectoryCopy {
         if (relation == History.Relation.BEATEN || isTiedWithRemoved) {
             beaten = other;
         } else if (relation == History.Relation.RIVAL) {
-            stop(other, from, FORKED);
-        } else if (relation == History.Relation.FORCED
-                && LeftBehind.of(self, known).holdsTheDirectory()) {
-            stopBehind(known, other, from);
+            stop(other, from);
         }
-        return fork == null && (relation == History.Relation.AHEAD || relation == History.Relation.FORCED);
+        return fork == null && relation == History.Relation.AHEAD;
     }
 
     /** Takes a version that this server's own replica of group 0 has applied. */
@@ -264,39 +180,23 @@ public final class DirectoryCopy {
         switch (known == null ? History.Relation.AHEAD : known.history().relationOf(directory.history())) {
             case BEHIND -> {}
             case AHEAD -> take(directory);
-            case FORCED -> takeOwnForced(Objects.requireNonNull(known), directory);
-            case BEATEN, RIVAL -> stop(directory.history(), self, FORKED);
+            case BEATEN, RIVAL -> stop(directory.history(), self);
         }
-    }
-
-    /** The replica of group 0 has followed the force, but the copy was ahead of it, and the other replicas have followed the copy. */
-    private void takeOwnForced(Directory lost, Directory directory) {
-        LeftBehind held = LeftBehind.of(self, lost);
-        if (held.otherGroupsFit(directory.layout())) {
-            replace(directory);
-        } else {
-            stopBehind(lost, directory.history(), self);
-            noteForced(held, directory);
-        }
-    }
-
-    private void stopBehind(Directory lost, History other, int from) {
-        leftBehind = LeftBehind.of(self, lost);
-        stop(other, from, LEFT_BEHIND);
     }
 
     private void replace(Directory directory) {
-        LOG.warn("This server's directory is not of the cluster's present history, and is replaced whole");
+        LOG.warn("This server's directory is too old to be compared with the cluster's, and is replaced whole");
         take(directory);
         onReplaced.forEach(Runnable::run);
     }
 
-    private void stop(History other, int from, String why) {
+    private void stop(History other, int from) {
         rival = other;
         var problem = new Problem(
                 Problem.Code.TRY_ELSEWHERE,
-                "server %d has stopped and keeps its files, as it has heard from server %d %s"
-                        .formatted(self, from, why));
+                ("server %d has stopped and keeps its files, as it has heard from server %d of another history of the directory."
+                                + " Some servers have been started from old disks. See 'Two histories' in docs/operations.md")
+                        .formatted(self, from));
         fork = problem;
         LOG.error(problem.text());
         onFork.forEach(Runnable::run);

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class DirectoryFile {
-    static final String FORCED = "directory.forced";
 
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
@@ -89,21 +88,13 @@ public final class DirectoryFile {
             new FolderLabel(directory.cluster(), unlabelledFor).claim(disk);
             unlabelledFor = 0;
         }
-        write(directory, NAMES);
-    }
 
-    /** Saves a forced directory beside the server's own, for its next start. See {@link Changeover}. */
-    void saveForced(Directory forced) throws IOException {
-        write(forced, List.of(FORCED));
-    }
-
-    private void write(Directory directory, List<String> names) throws IOException {
         var body = new ByteWriter();
         directory.write(body);
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
         bytes.putInt(MAGIC).putInt(FORMAT).putInt(0).put(body.toArray());
         bytes.putInt(8, checksum(bytes));
-        for (String name : names) {
+        for (String name : NAMES) {
             try (Disk.File file = disk.open(UNFINISHED)) {
                 file.write(0, bytes.rewind());
                 file.truncate(bytes.capacity());
@@ -114,8 +105,7 @@ public final class DirectoryFile {
         disk.syncFolder();
     }
 
-    @Nullable
-    Directory load(String name) throws IOException {
+    private @Nullable Directory load(String name) throws IOException {
         ByteBuffer bytes;
         try (Disk.File file = disk.open(name)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));

@@ -37,9 +37,6 @@ import java.util.function.LongFunction;
  * <p>That must also work while the directory has no leader. So the share's group logs the ticket's version before the ticket is given out,
  * and can then <em>vouch</em> for a server's copy of the directory: no ticket is of a later version, and the share has not left the group
  * since. If such a copy has no note, then each ticket's note has been taken away, by an order that made the ticket lapse.
- * Groups compare {@linkplain History#risingVersion rising versions}, since a history that a force has lost may have got further.
- * Such a history may also have the share in another group, which may know no better. So after a force no ticket is drawn until all groups
- * have told the directory of their moves.
  */
 public final class Deletions {
     private final Loop loop;
@@ -116,7 +113,7 @@ public final class Deletions {
         client.submit(new Command.AskDelete(id, client.clusterTime()), answer.after(directory -> {
             ShareEntry share = copy.shares().get(id);
             if (share == null || share.deleting()) {
-                confirmation.ask().accept(client.drawTicket(List.of()));
+                confirmation.ask().accept(client.drawTicket());
             } else if (share.deletionAskedAt() == 0) {
                 // A creation has taken the note away already, and later ones would not know of this ticket.
                 askToConfirm(id, confirmation, answer);
@@ -128,14 +125,6 @@ public final class Deletions {
 
     /** Answers with a ticket of the version, once the group that has the share in that version has logged it. */
     private void noteInGroup(ShareEntry share, Directory directory, Answer<Ticket> answer) {
-        List<Integer> unheard = directory.layout().unheardGroups();
-        if (!unheard.isEmpty()) {
-            answer.fail(new Problem(
-                    Problem.Code.UNAVAILABLE,
-                    "'%s' cannot be deleted until groups %s have had a leader since the directory was forced; see 'hawser status'"
-                            .formatted(share.name(), unheard)));
-            return;
-        }
         History history = directory.history();
         var first = new First<>(answer);
         long deadlineMicros = loop.nowMicros() + paths.silence().patienceMicros();
@@ -144,7 +133,7 @@ public final class Deletions {
                 ask(
                         share.group(),
                         request -> new ToGroup.NoteDeletion(request, history.risingVersion()),
-                        () -> first.accept(client.drawTicket(history.version(), List.of())));
+                        () -> first.accept(client.drawTicket(history.version())));
             } else {
                 first.fail(new Problem(
                         Problem.Code.UNAVAILABLE,
@@ -184,7 +173,7 @@ public final class Deletions {
                         "an earlier share '" + threatened.name() + "' is still being deleted"));
             } else {
                 var order = new Command.Ordered(
-                        client.drawTicket(List.of()),
+                        client.drawTicket(),
                         Orders.aboutShare(threatened.name()),
                         new Command.CallOffDelete(threatened.id()));
                 Runnable lookAgain = () -> keepByDirectory(names, answer);

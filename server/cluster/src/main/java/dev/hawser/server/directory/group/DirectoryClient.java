@@ -10,11 +10,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.GroupEntry;
-import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Orders;
-import dev.hawser.server.directory.Outage;
-import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.peers.ClusterClock;
@@ -22,11 +18,9 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Gets commands into the directory's log. Each answer is a version of the directory that holds the command, and so all
@@ -48,7 +42,6 @@ public final class DirectoryClient {
     private final ClusterClock clock;
     private final DirectoryCopy copy;
     private final Map<Long, Pending> pending = new HashMap<>();
-    private final Set<Long> recalling = new HashSet<>();
     private int pendingBytes;
 
     private List<Answer<Directory>> nextFence = new ArrayList<>();
@@ -89,7 +82,7 @@ public final class DirectoryClient {
 
     /** Submits this server's own order, which it has based on its present copy. No copy of it takes effect after a later one on the subject. */
     public void order(String subject, Command command, Answer<Directory> answer) {
-        submit(new Command.Ordered(drawTicket(List.of()), subject, command), answer);
+        submit(new Command.Ordered(drawTicket(), subject, command), answer);
     }
 
     /** Submits an order that has been confirmed. If its ticket has lapsed, it runs the other step in place of answering. */
@@ -105,7 +98,7 @@ public final class DirectoryClient {
 
     /** Submits somebody else's order if they have confirmed it, and otherwise asks them to, in place of answering. */
     public void order(String subject, Command command, Confirmation confirmation, Answer<Directory> answer) {
-        Runnable ask = () -> refresh(answer.after(fresh -> confirmation.ask().accept(drawTicket(List.of()))));
+        Runnable ask = () -> refresh(answer.after(fresh -> confirmation.ask().accept(drawTicket())));
         Ticket ticket = confirmation.ticket();
         if (ticket == null) {
             ask.run();
@@ -115,20 +108,16 @@ public final class DirectoryClient {
     }
 
     /** Makes a ticket for an order that is based on this server's present copy. */
-    public Ticket drawTicket(List<Outage> outages) {
-        return drawTicket(copy.version(), outages);
+    public Ticket drawTicket() {
+        return drawTicket(copy.version());
     }
 
-    Ticket drawTicket(long version, List<Outage> outages) {
-        return new Ticket(loop.random().nextLong(), version, clock.now() + silence.patienceMicros(), outages);
+    Ticket drawTicket(long version) {
+        return new Ticket(loop.random().nextLong(), version, clock.now() + silence.patienceMicros());
     }
 
     long clusterTime() {
         return clock.now();
-    }
-
-    public boolean hasExpired(Ticket ticket) {
-        return ticket.expiry() < clock.now();
     }
 
     /** Answers with a version that is at least as new as any that existed when this was called. */
@@ -149,31 +138,7 @@ public final class DirectoryClient {
         }
     }
 
-    /** Tells the forced directory, which has stopped this server, where the lost versions had a group. */
-    public void recall(GroupEntry lost) {
-        Directory forced = Objects.requireNonNull(copy.forced());
-        List<Member> holders = Objects.requireNonNull(copy.latest()).layout().servers().stream()
-                .filter(server -> lost.holders().contains(server.id()))
-                .map(ServerEntry::member)
-                .toList();
-        var recall = new Command.RecallReplicas(forced.history().forces(), lost, holders);
-        long number = loop.random().nextLong();
-        recalling.add(number);
-        sendUntilDecided(
-                new Request(number, forced.history().bookmark(), forced.shares().revision(), recall), forced);
-    }
-
-    private void sendUntilDecided(Request request, Directory forced) {
-        if (recalling.contains(request.number())) {
-            for (int holder : forced.layout().group(Directory.GROUP).holders()) {
-                courier.send(new Mailbox(holder, Mailbox.Kind.GROUP, Directory.GROUP), request);
-            }
-            loop.schedule(silence.repeatMicros(), () -> sendUntilDecided(request, forced));
-        }
-    }
-
     public void onDecided(int from, ToServer.Decided decided) {
-        recalling.remove(decided.request());
         if (!pending.containsKey(decided.request())) {
             return;
         }

@@ -98,7 +98,7 @@ public final class ShareFinder {
         }
         withDirectoryFor(search, answer.after(directory -> {
             if (search.wanted.stream().anyMatch(share -> directory.shares().get(share.name) == null)) {
-                confirmation.ask().accept(client.drawTicket(List.of()));
+                confirmation.ask().accept(client.drawTicket());
             } else {
                 lookUp.accept(directory);
             }

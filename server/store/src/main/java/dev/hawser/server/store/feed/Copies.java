@@ -102,7 +102,7 @@ public final class Copies {
 
     /** Takes a request from the leader of a move's target. */
     public void onAsk(int server, ToGroup.AskPiece ask) {
-        if (!ask.salvages() && state.moves().isSealedForAnother(ask.share(), ask.move(), ask.target())) {
+        if (state.moves().isSealedForAnother(ask.share(), ask.move(), ask.target())) {
             return;
         }
         Moves.Pass pass = ask.number() == 0 && !open.containsKey(ask.pass())

@@ -42,12 +42,8 @@ final class Arrivals {
         this.batcher = batcher;
     }
 
-    /**
-     * A share that is to arrive by a move.
-     *
-     * @param sealedBy 0, or if the move has been lost, that for which the source has sealed the copy that survived
-     */
-    record Wanted(int share, int move, int source, int sealedBy) {}
+    /** A share that is to arrive by a move. */
+    record Wanted(int share, int move, int source) {}
 
     /** Takes the shares that are to come to this group, at every tick. */
     void pursue(List<Wanted> incoming) {
@@ -130,22 +126,11 @@ final class Arrivals {
 
         private void startPass() {
             Moves.Place place = moves.placeOf(share);
-            // What has arrived of a move that was lost may be newer than the copy that survived.
-            boolean salvages = wanted.sealedBy() > 0;
-            long since = place.move() == move && !salvages ? place.time() : 0;
+            long since = place.move() == move ? place.time() : 0;
             long pass = context.loop().random().nextLong();
             repeats = 0;
             passBeganAtMicros = context.nowMicros();
-            ask(new ToGroup.AskPiece(
-                    pass,
-                    share,
-                    salvages ? wanted.sealedBy() : move,
-                    context.group(),
-                    since,
-                    place.cutAt(),
-                    0,
-                    caughtUp,
-                    salvages));
+            ask(new ToGroup.AskPiece(pass, share, move, context.group(), since, place.cutAt(), 0, caughtUp));
         }
 
         private void ask(ToGroup.AskPiece ask) {
@@ -174,7 +159,7 @@ final class Arrivals {
             }
             cutAt = piece.cutAt();
             logging = true;
-            batcher.log(new Command.TakePiece(piece.ofMove(move)), Haste.NEXT, unused -> onLogged(ask, piece));
+            batcher.log(new Command.TakePiece(piece), Haste.NEXT, unused -> onLogged(ask, piece));
         }
 
         /** The passes go on, in case the share has been sealed already. */
@@ -200,8 +185,7 @@ final class Arrivals {
                         ask.since(),
                         ask.cutAt(),
                         piece.number() + 1,
-                        false,
-                        ask.salvages()));
+                        false));
                 return;
             }
             int pieces = piece.number() + 1;

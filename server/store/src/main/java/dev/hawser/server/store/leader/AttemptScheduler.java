@@ -42,7 +42,7 @@ final class AttemptScheduler {
     private final Turns turns;
     private final VoteExchange exchange;
     private final Departures departures;
-    private final Salvage salvage;
+    private final MoveOrders moveOrders;
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
@@ -58,7 +58,7 @@ final class AttemptScheduler {
             Turns turns,
             VoteExchange exchange,
             Departures departures,
-            Salvage salvage,
+            MoveOrders moveOrders,
             HotKeys hotKeys,
             HotObjects hotObjects) {
         this.hotKeys = hotKeys;
@@ -69,7 +69,7 @@ final class AttemptScheduler {
         this.turns = turns;
         this.exchange = exchange;
         this.departures = departures;
-        this.salvage = salvage;
+        this.moveOrders = moveOrders;
         this.hotObjects = hotObjects;
         validator = new Validator(state);
         effort = new Effort(state);
@@ -157,7 +157,7 @@ final class AttemptScheduler {
             unchecked.remove(check);
             release(attempt);
             answer.accept(
-                    salvage.turnsAway(attempt, movedIn)
+                    moveOrders.turnsAway(attempt, movedIn)
                             ? Voter.onReadOnlyOfAbsentShare()
                             : voter.onReadOnly(attempt, indexAtArrival));
         });
@@ -226,7 +226,7 @@ final class AttemptScheduler {
             waiting.add(request);
             return;
         }
-        Obstacle absence = salvage.turnsAway(request.attempt, request.movedIn)
+        Obstacle absence = moveOrders.turnsAway(request.attempt, request.movedIn)
                 ? Moves.MOVED
                 : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);

@@ -100,15 +100,7 @@ final class Departures {
                     onAsk(
                             server,
                             new ToGroup.AskPiece(
-                                    ask.pass(),
-                                    ask.share(),
-                                    ask.move(),
-                                    ask.target(),
-                                    0,
-                                    ask.cutAt(),
-                                    0,
-                                    false,
-                                    ask.salvages()));
+                                    ask.pass(), ask.share(), ask.move(), ask.target(), 0, ask.cutAt(), 0, false));
                 }
             });
         }

@@ -83,22 +83,17 @@ final class Histories {
         }
     }
 
-    /** Stops the group if it lacks what a server has seen committed, and has not been forced since. */
+    /** Stops the group if it lacks what a server has seen committed. */
     void onAskKept(int server, ToGroup.AskKept ask) {
         Progress seen = ask.seen();
         if (!context.roster().agreesWith(ask.directory())) {
             return;
         }
-        if (!state.hasLostUnforced(seen)) {
+        if (!state.hasLost(seen)) {
             var reached = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
             context.courier().send(Mailbox.ofServer(server), new ToServer.Kept(seen, new Progress(term, reached)));
         } else {
-            ifLost(seen.bookmark(), () -> {
-                // Its own era may have begun only now, and may be the first after a force.
-                if (state.hasLostUnforced(seen)) {
-                    replica.stopFork(term);
-                }
-            });
+            ifLost(seen.bookmark(), replica::stopFork);
         }
     }
 

@@ -1,36 +1,49 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.directory.Command.RecallMoves;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.replication.Replica;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.leader.Batcher.Haste;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Moves;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Does what the directory's entries ask of one group. The copy that it goes by may be old, since each command names its move. */
+/**
+ * Does what the directory's entries ask of one group. The copy that it goes by may be old, since each command names its move.
+ *
+ * <p>The directory hears of the end of a move only from a log. So a group whose log lacks such a move has started from old disks, and
+ * stops. As that group may be the target, a source frees its copy only once the target itself has said that it serves the share.
+ */
 final class MoveOrders {
-
-    private final int group;
+    private final GroupContext context;
+    private final GroupState state;
     private final Moves moves;
     private final Batcher batcher;
     private final Arrivals arrivals;
-    private final Salvage salvage;
+    private final Replica replica;
 
-    /** The last shares in which no move had ended that the group's log lacks. A forced directory uses the numbers of revisions again. */
+    /** The last shares in which no move had ended that the group's log lacks. */
     private @Nullable Shares agreed;
 
-    /** The last shares that lacked no move of the group's log. */
-    private @Nullable Shares complete;
+    /** The shares whose last moves have ended, though the log lacks that. */
+    private List<ShareEntry> missed = List.of();
 
-    MoveOrders(int group, Moves moves, Batcher batcher, Arrivals arrivals, Salvage salvage) {
-        this.salvage = salvage;
-        this.group = group;
-        this.moves = moves;
+    /** Those of them that the group itself is known to lack, and not just this leader. */
+    private List<ShareEntry> lost = List.of();
+
+    MoveOrders(GroupContext context, GroupState state, Batcher batcher, Arrivals arrivals, Replica replica) {
+        this.context = context;
+        this.state = state;
+        moves = state.moves();
         this.batcher = batcher;
         this.arrivals = arrivals;
+        this.replica = replica;
     }
 
     /**
@@ -39,91 +52,94 @@ final class MoveOrders {
      * @return the shares whose moves have ended with them in this group, which the directory should be told
      */
     List<ShareEntry> pursue(Shares shares) {
-        List<ShareEntry> missed = missedIn(shares);
-        List<Arrivals.Wanted> wanted = new ArrayList<>(salvage.pursue(missed));
-        for (ShareEntry share : shares.moving()) {
-            if (share.movingTo() == group && !missed.contains(share)) {
-                wanted.add(new Arrivals.Wanted(share.id(), share.moves() + 1, share.group(), 0));
-            }
+        int group = context.group();
+        if (shares != agreed) {
+            missed = shares.stream().filter(this::lacksLastMove).toList();
+            agreed = missed.isEmpty() ? shares : null;
         }
-        arrivals.pursue(wanted);
+        lost = lost.stream().filter(missed::contains).toList();
+        if ((mustStop() || !lost.equals(missed)) && !batcher.isFull()) {
+            // A deposed leader lacks moves that its group has, and can apply no batch.
+            batcher.log(null, Haste.NEXT, unused -> {
+                lost = missed.stream().filter(this::lacksLastMove).toList();
+                if (mustStop()) {
+                    replica.stopFork();
+                }
+            });
+        }
+        arrivals.pursue(shares.moving().stream()
+                .filter(share -> share.movingTo() == group && !missed.contains(share))
+                .map(share -> new Arrivals.Wanted(share.id(), share.moves() + 1, share.group()))
+                .toList());
         List<ShareEntry> ended = new ArrayList<>();
         for (ShareEntry share : shares.moving()) {
             int move = share.moves() + 1;
             Moves.Place place = moves.placeOf(share.id());
-            boolean isSource = share.group() == group;
             // Only the log ends a move. What a leader has found out may be out of date, as it may have been deposed.
-            if (place.move() == move
-                    && (place.stage() == Moves.Stage.HERE || (isSource && place.stage() == Moves.Stage.ARRIVING))) {
+            if (place.move() == move && place.stage() == Moves.Stage.HERE) {
                 ended.add(share);
-            } else if (isSource && salvage.lostShares().contains(share.id())) {
-                // A share without a whole copy cannot move, and could not be deleted while it waited to.
-                batcher.log(new Command.KeepLostShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
-            } else if (share.callingOff()
-                    && isSource
-                    && moves.mayLeave(share.id(), move)
-                    && !salvage.isAboutToBeSetAside(share.id())) {
+            } else if (share.callingOff() && share.group() == group && moves.mayLeave(share.id(), move)) {
                 batcher.log(new Command.KeepShare(share.id(), move), Haste.NEXT, Batcher.Callback.NONE);
             }
         }
         for (int id : moves.sharesInTransit()) {
             ShareEntry share = shares.get(id);
-            int move = moves.placeOf(id).move();
             // A share that this copy merely lacks may still be needed by its target.
-            if (share != null && share.moves() >= move && share.group() != group) {
-                salvage.freeOnceHeld(share);
+            if (share != null && share.moves() >= moves.placeOf(id).move() && share.group() != group) {
+                context.sendToGroup(share.group(), new ToGroup.AskHolding(id, share.moves(), group));
             }
         }
         return ended;
     }
 
-    /** Returns what the directory should be told of moves that a force has hidden from it. */
-    List<RecallMoves> lostBy(Shares shares) {
-        List<RecallMoves> lost = new ArrayList<>();
-        // A share can still be sealed for a target that has yet to hear of the force.
-        for (int id : shares == complete ? moves.sharesInTransit() : moves.noted()) {
-            ShareEntry share = shares.get(id);
-            if (share != null && knownOf(share).isNewsTo(share)) {
-                lost.add(knownOf(share));
-            }
+    /** The answer waits for a batch, as a deposed leader cannot speak for its group. */
+    void onAsk(ToGroup.AskHolding ask) {
+        if (!batcher.isFull()) {
+            batcher.log(null, Haste.LINGER, unused -> {
+                Moves.Place place = moves.placeOf(ask.share());
+                if (place.stage() == Moves.Stage.HERE && place.move() >= ask.move()) {
+                    context.sendToGroup(ask.asker(), new ToGroup.Holding(ask.share(), ask.move()));
+                }
+            });
         }
-        complete = lost.isEmpty() ? shares : null;
-        return lost;
     }
 
-    private RecallMoves knownOf(ShareEntry entry) {
-        int share = entry.id();
-        Moves.Place place = moves.placeOf(share);
-        if (salvage.isWronglyKept(entry)) {
-            // That takes the number of one more move, so that the target and all gateways look for the share afresh.
-            return new RecallMoves(share, group, place.move() + 1, place.otherGroup(), 0);
+    void onHolding(ToGroup.Holding holding) {
+        int ownMove = moves.placeOf(holding.share()).move();
+        if (ownMove <= holding.move()) {
+            batcher.log(new Command.FreeShare(holding.share(), ownMove), Haste.LINGER, Batcher.Callback.NONE);
         }
-        // A share that is here names no other group, and nor does one that is kept as lost.
-        if (place.otherGroup() == 0) {
-            return new RecallMoves(share, group, place.move(), group, 0);
-        }
-        if (place.stage() == Moves.Stage.ARRIVING) {
-            return new RecallMoves(share, group, place.move() - 1, place.otherGroup(), group);
-        }
-        // A copy is freed only after its move has ended.
-        return moves.sealedBy(share) > 0
-                ? new RecallMoves(share, group, place.move() - 1, group, place.otherGroup())
-                : new RecallMoves(share, group, place.move(), place.otherGroup(), 0);
     }
 
-    /** Returns the shares whose last moves have ended, though the log lacks that. */
-    private List<ShareEntry> missedIn(Shares shares) {
-        if (shares == agreed) {
-            return List.of();
-        }
-        List<ShareEntry> missed = shares.stream()
-                .filter(share -> share.moves() > 0)
-                .filter(share -> share.group() == group
-                        || share.firstGroup() == group
+    /**
+     * Tells whether the attempt touches a share whose move the log lacks.
+     *
+     * @param movedIn those of its shares that were created in other groups
+     */
+    boolean turnsAway(Attempt attempt, List<Integer> movedIn) {
+        return moves.hasNoNoteOfAny(movedIn)
+                || (!missed.isEmpty()
+                        && Moves.touches(attempt, id -> missed.stream().anyMatch(share -> share.id() == id)));
+    }
+
+    /** Returns the shares that cannot be served, as the log lacks their moves. */
+    List<Integer> lostShares() {
+        return lost.stream().map(ShareEntry::id).toList();
+    }
+
+    private boolean lacksLastMove(ShareEntry share) {
+        boolean belongsHere = share.group() == context.group();
+        return share.moves() > 0
+                && (belongsHere
+                        || share.firstGroup() == context.group()
                         || moves.placeOf(share.id()).move() > 0)
-                .filter(share -> moves.lacks(share.id(), share.moves(), share.group() == group))
-                .toList();
-        agreed = missed.isEmpty() ? shares : null;
-        return missed;
+                && moves.lacks(share.id(), share.moves(), belongsHere);
+    }
+
+    /** A share that was lost in a past force only stays unavailable, as an operator has accepted that loss. */
+    private boolean mustStop() {
+        return state.pastForces().exist()
+                ? state.pastForces().areUnfinished()
+                : missed.stream().anyMatch(this::lacksLastMove);
     }
 }

@@ -177,46 +177,6 @@ public sealed interface Command {
     }
 
     /**
-     * Stops serving a share, in a group that was forced to go on without the end of a move.
-     *
-     * @param firstGroup whether the share was created in this group
-     */
-    record SetShareAside(int share, int move, int holder, boolean firstGroup) implements Command {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(16)
-                    .writeVarint(share)
-                    .writeVarint(move)
-                    .writeVarint(holder)
-                    .writeBoolean(firstGroup);
-        }
-    }
-
-    /** Notes that the group serves no share which a force before this term may have brought back to it. */
-    record MovesChecked(int term) implements Command {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(18).writeVarint(term);
-        }
-    }
-
-    /** Calls off a move from this group, if it has lost the share's arrival and has found no copy yet. */
-    record KeepLostShare(int share, int move) implements Command {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(19).writeVarint(share).writeVarint(move);
-        }
-    }
-
-    /** Serves what this group has left of a share whose arrival it has lost, as no other group has a better copy. */
-    record ReviveShare(int share, int move) implements Command {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(17).writeVarint(share).writeVarint(move);
-        }
-    }
-
-    /**
      * Lets no further attempt on a share pass, and drops the share unless a prepared attempt still writes it.
      *
      * @param earlier other deleted shares. They fill the gaps between this group's own, so that all take the room of a few ranges
@@ -237,10 +197,28 @@ public sealed interface Command {
     }
 
     /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
-    record BeginEra(long id, int term) implements Command {
+    record BeginEra(long id) implements Command {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeLong(id).writeVarint(term);
+            out.writeByte(41).writeLong(id);
+        }
+    }
+
+    /** The commands that only logs of format 5 hold. {@code PastForces} replays them. */
+    sealed interface Retired extends Command {
+        record BeginEra(long id, int term) implements Retired {}
+
+        record SetShareAside(int share, int move, int holder, boolean firstGroup) implements Retired {}
+
+        record ReviveShare(int share, int move) implements Retired {}
+
+        record KeepLostShare(int share, int move) implements Retired {}
+
+        record MovesChecked(int term) implements Retired {}
+
+        @Override
+        default void write(ByteWriter out) {
+            throw new UnsupportedOperationException("a retired command is never logged again");
         }
     }
 
@@ -267,13 +245,14 @@ public sealed interface Command {
             case 13 -> new SealShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new KeepShare(in.readInt(), in.readInt());
             case 15 -> new FreeShare(in.readInt(), in.readInt());
-            case 16 -> new SetShareAside(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
-            case 17 -> new ReviveShare(in.readInt(), in.readInt());
-            case 18 -> new MovesChecked(in.readInt());
-            case 19 -> new KeepLostShare(in.readInt(), in.readInt());
+            case 16 -> new Retired.SetShareAside(in.readInt(), in.readInt(), in.readInt(), in.readBoolean());
+            case 17 -> new Retired.ReviveShare(in.readInt(), in.readInt());
+            case 18 -> new Retired.MovesChecked(in.readInt());
+            case 19 -> new Retired.KeepLostShare(in.readInt(), in.readInt());
             case 20 -> new Delete(in.readInt(), IdRanges.read(in));
             case 21 -> new NoteDeletion(in.readVarint());
-            case 40 -> new BeginEra(in.readLong(), in.readInt());
+            case 40 -> new Retired.BeginEra(in.readLong(), in.readInt());
+            case 41 -> new BeginEra(in.readLong());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             case 71 -> new WideFence(in.readVarint(), in.readVarint());
             case 72 -> new ExpectGroups(in.readInt());

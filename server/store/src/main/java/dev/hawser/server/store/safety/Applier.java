@@ -129,7 +129,7 @@ public final class Applier {
         } else if (command instanceof Command.Park park) {
             park(park.attempt());
         } else if (command instanceof Command.BeginEra era) {
-            state.beginEra(era.id(), era.term());
+            state.beginEra(era.id());
         } else if (command instanceof Command.ForbidGrowth) {
             rehearsal.forbidGrowth();
         } else if (command instanceof Command.Fence fence) {
@@ -166,16 +166,8 @@ public final class Applier {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
             state.moves.free(free.share(), free.move());
-        } else if (command instanceof Command.SetShareAside aside) {
-            if (state.moves.setAside(aside.share(), aside.move(), aside.holder(), aside.firstGroup())) {
-                seals.add(new Seal(aside.share(), aside.move(), aside.holder(), 0));
-            }
-        } else if (command instanceof Command.ReviveShare revive) {
-            state.moves.revive(revive.share(), revive.move());
-        } else if (command instanceof Command.KeepLostShare keep) {
-            state.moves.keepLost(keep.share(), keep.move());
-        } else if (command instanceof Command.MovesChecked checked) {
-            state.moves.checkedTerm = checked.term();
+        } else if (command instanceof Command.Retired retired) {
+            state.pastForces.replay(retired, seals);
         }
         return null;
     }

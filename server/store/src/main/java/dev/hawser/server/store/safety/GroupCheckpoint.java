@@ -54,11 +54,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 .writeVarint(state.index)
                 .writeVarint(state.last)
                 .writeVarint(state.highestPartner)
-                .writeVarint(state.deletionVersion)
-                .writeVarint(state.moves.checkedTerm)
-                .writeVarint(state.eraTerm)
-                .writeVarint(state.forcedTerm)
-                .writeVarint(state.expectedGroups);
+                .writeVarint(state.deletionVersion);
+        state.pastForces.write(header);
+        header.writeVarint(state.expectedGroups);
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);
@@ -101,9 +99,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.last = in.readVarint();
                 state.highestPartner = in.readInt();
                 state.deletionVersion = in.readVarint();
-                state.moves.checkedTerm = in.readInt();
-                state.eraTerm = in.readInt();
-                state.forcedTerm = in.readInt();
+                state.pastForces.load(in);
                 state.expectedGroups = in.readInt();
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);

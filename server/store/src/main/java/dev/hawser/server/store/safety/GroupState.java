@@ -5,7 +5,6 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.replication.Replica;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
@@ -32,6 +31,7 @@ public final class GroupState {
     final Ledger ledger = new Ledger();
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
+    final PastForces pastForces = new PastForces(this);
     final long bornAfter;
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
@@ -47,10 +47,6 @@ public final class GroupState {
     IdRanges deleted = IdRanges.NONE;
     long deletionVersion;
     Eras eras = Eras.NONE;
-    int eraTerm;
-
-    /** The term of the first era after the last force, or 0. Only a force skips so many terms between two eras. */
-    int forcedTerm;
 
     /** Group 1 hears of each growth before it takes place. This is the highest number of groups that it has heard of, or 0. */
     int expectedGroups;
@@ -81,20 +77,16 @@ public final class GroupState {
         return eras.hold(bookmark, index);
     }
 
-    /** Tells whether the group lacks what the leader of that term had committed, though it has not been forced since. */
-    public boolean hasLostUnforced(Progress seen) {
+    /** Tells whether the group lacks what the leader of that term had committed. */
+    public boolean hasLost(Progress seen) {
         boolean isTooOldToTell =
                 eras.all().size() == MAX_ERAS && eras.at(seen.bookmark().index()) == 0;
-        return !holds(seen.bookmark()) && !isTooOldToTell && forcedTerm - seen.term() < Replica.TELLING_TERMS;
+        return !holds(seen.bookmark()) && !isTooOldToTell && !pastForces.excuse(seen.term());
     }
 
-    void beginEra(long id, int term) {
+    void beginEra(long id) {
         // Indexes skip Raft's own entries, and a lost batch may have had one of those that this batch skips.
         eras = eras.begin(id, index + 1, MAX_ERAS);
-        if (term - eraTerm >= Replica.TELLING_TERMS) {
-            forcedTerm = term;
-        }
-        eraTerm = term;
     }
 
     /** Returns the highest time that the group has given out or learned. */
@@ -131,6 +123,10 @@ public final class GroupState {
 
     public Moves moves() {
         return moves;
+    }
+
+    public PastForces pastForces() {
+        return pastForces;
     }
 
     public Undecided undecided() {
@@ -211,9 +207,9 @@ public final class GroupState {
         return ledger.voteOn(attempt);
     }
 
-    /** See {@link ToLane.Fenced}. A force may have taken the news of a growth. */
+    /** See {@link ToLane.Fenced}. A past force may have taken the news of a growth. */
     private int mostGroups() {
-        return forcedTerm == 0 ? expectedGroups : Integer.MAX_VALUE;
+        return pastForces.exist() ? Integer.MAX_VALUE : expectedGroups;
     }
 
     /** Tells what became of an id, which must have been fenced: for the question's adopter, or without one, for good. */

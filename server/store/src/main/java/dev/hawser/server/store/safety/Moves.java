@@ -9,7 +9,6 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;
@@ -98,9 +97,6 @@ public final class Moves {
     /** The objects of the shares that are not served: those that are arriving, and sealed ones that their targets may still need. */
     final IntMap<ShareObjects> inTransit = new IntMap<>();
 
-    /** The latest term whose leader knew that no force had brought a share back to the group. */
-    int checkedTerm;
-
     private final GroupState state;
 
     Moves(GroupState state) {
@@ -110,11 +106,6 @@ public final class Moves {
     public Place placeOf(int share) {
         Place place = places.get(share);
         return place == null ? NEVER_MOVED : place;
-    }
-
-    /** Tells whether the leader of the term must reckon with a force that has taken a seal from the log. A force skips many terms. */
-    public boolean mayHaveLostASeal(int term) {
-        return term - checkedTerm >= Replica.TELLING_TERMS;
     }
 
     /** Tells whether the group has no note of one of the shares, and so would take it for an empty one that was created here. */
@@ -135,16 +126,10 @@ public final class Moves {
         return shares;
     }
 
-    /** Returns the shares of which the group has a note. */
-    public List<Integer> noted() {
-        List<Integer> noted = new ArrayList<>();
-        places.forEach((share, place) -> noted.add(share));
-        return noted;
-    }
-
     /** Returns those of some shares of which the group has a note. */
     public List<Integer> notedAmong(IdRanges ids) {
-        List<Integer> noted = noted();
+        List<Integer> noted = new ArrayList<>();
+        places.forEach((share, place) -> noted.add(share));
         noted.removeIf(share -> !ids.contains(share));
         return noted;
     }
@@ -181,7 +166,7 @@ public final class Moves {
         return place.stage == Stage.HERE && place.move == move - 1 && !state.deleted.contains(share);
     }
 
-    /** Tells whether the move has taken the share to another group than this one. After a force, the directory may be wrong about that. */
+    /** Tells whether the move has taken the share to another group than this one. A directory on old disks may be wrong about that. */
     public boolean isSealedForAnother(int share, int move, int target) {
         Place place = placeOf(share);
         return place.stage == Stage.GONE && place.move == move && place.otherGroup != target;
@@ -268,16 +253,9 @@ public final class Moves {
         }
     }
 
-    /** The share then waits to arrive by this move, so a copy that turns up later cannot leave by it. */
-    void keepLost(int share, int move) {
-        if (lacks(share, move - 1, true) && !lacks(share, move - 1, false) && sealedBy(share) < move - 1) {
-            places.put(share, new Place(Stage.ARRIVING, move, 0, 0, 0));
-        }
-    }
-
     /**
      * Tells whether the state lacks the end of a move, which has left the share here or taken it away. The directory hears of an end only
-     * from a log, so that can be so only in a deposed leader, or after an operator has accepted the loss of data.
+     * from a log, so that can be so only in a deposed leader, or on old disks.
      */
     public boolean lacks(int share, int move, boolean here) {
         if (state.deleted.contains(share)) {
@@ -287,50 +265,6 @@ public final class Moves {
         return here
                 ? place.move < move || (place.move == move && place.stage != Stage.HERE)
                 : place.move < move && place.stage == Stage.HERE;
-    }
-
-    /** Returns the move for which the group keeps a whole, sealed copy of the share, or 0. */
-    public int sealedBy(int share) {
-        Place place = placeOf(share);
-        return place.stage == Stage.GONE && inTransit.get(share) != null ? place.move : 0;
-    }
-
-    /** Tells whether the group keeps a copy of the share, without serving it, to which anything was ever written. */
-    public boolean keepsWritesOf(int share) {
-        ShareObjects objects = inTransit.get(share);
-        return objects != null && objects.lastWrite() > 0;
-    }
-
-    /** Seals a share that the group serves by an older move than this. Its copy may be the only one left.
-     *
-     * @return whether it did
-     */
-    boolean setAside(int share, int move, int holder, boolean firstGroup) {
-        if (!lacks(share, move, false) || preparedOn(share).findAny().isPresent()) {
-            return false;
-        }
-        int arrivedBy = placeOf(share).move;
-        if (arrivedBy > 0 || firstGroup) {
-            seal(share, arrivedBy + 1, holder);
-        } else {
-            // The group has no note, as the share has never been here.
-            state.shares.remove(share);
-            places.put(share, new Place(Stage.GONE, 0, holder, 0, 0));
-        }
-        return true;
-    }
-
-    /** Goes on with the copy that the group keeps of the share, or else with an empty one. */
-    void revive(int share, int move) {
-        if (!lacks(share, move, true) || lacks(share, move, false)) {
-            return;
-        }
-        ShareObjects rest = inTransit.remove(share);
-        if (rest != null) {
-            state.shares.put(share, rest);
-            state.last = Math.max(state.last, rest.lastWrite());
-        }
-        places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));
     }
 
     void free(int share, int move) {

@@ -2,9 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
-import dev.hawser.replication.log.Gaps;
 import dev.hawser.replication.log.Position;
-import dev.hawser.replication.log.Reach;
 import java.util.List;
 
 /** Counts what is proposed, and replicates nothing. */
@@ -23,17 +21,14 @@ final class NotingReplica implements Replica {
     public void moveTowards(List<Integer> voters) {}
 
     @Override
-    public void learn(Position floor, List<Integer> wanted, List<Integer> holders) {}
+    public void learn(Position floor) {}
 
     @Override
-    public void forceRejoin(Reach surveyed, Position floor) {}
+    public void stopFork() {}
 
     @Override
-    public void stopFork(int term) {}
-
-    @Override
-    public Reach reach() {
-        return Reach.NONE;
+    public Position last() {
+        return Position.START;
     }
 
     @Override
@@ -54,32 +49,6 @@ final class NotingReplica implements Replica {
     public boolean hasApplied(Position entry) {
         return false;
     }
-
-    @Override
-    public boolean isFollowedAmong(List<Integer> servers) {
-        return false;
-    }
-
-    @Override
-    public Gaps gaps() {
-        return Gaps.NONE;
-    }
-
-    @Override
-    public boolean awaitsHolders(Position floor, List<Integer> holders) {
-        return false;
-    }
-
-    @Override
-    public void defend(Position floor) {}
-
-    @Override
-    public boolean defendsUntilDirectoryIsRead() {
-        return false;
-    }
-
-    @Override
-    public void noteDirectoryRead() {}
 
     @Override
     public boolean isOutlived() {

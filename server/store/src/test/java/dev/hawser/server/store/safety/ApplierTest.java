@@ -17,7 +17,6 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.replication.Replica;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Question;
@@ -220,14 +219,15 @@ class ApplierTest {
     }
 
     @Test
-    void aFindingNamesTheMostGroupsThatWereExpectedUnlessAForceMayHaveLostSome() {
+    void aFindingNamesTheMostGroupsThatWereExpectedUnlessAPastForceMayHaveLostSome() {
         Question question = Question.about(new TxId(0, 1, 1));
         group.apply(new Command.ExpectGroups(5));
         group.apply(new Command.ExpectGroups(4));
         group.restartFromCheckpoint();
         assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(5);
 
-        group.apply(new Command.BeginEra(1, Replica.TELLING_TERMS));
+        group.replay(new ByteWriter().writeByte(40).writeLong(1).writeVarint(20_000));
+        group.restartFromCheckpoint();
 
         assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(Integer.MAX_VALUE);
     }

@@ -4,6 +4,7 @@ import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
@@ -66,8 +67,14 @@ class DeletingTest {
 
         group.apply(DELETE);
         group.apply(seal);
-        group.apply(new Command.SetShareAside(SHARE, 1, 2, true));
-        group.apply(new Command.ReviveShare(SHARE, 1));
+        // Old logs may hold the commands that set a share aside, and that revive it.
+        group.replay(new ByteWriter()
+                .writeByte(16)
+                .writeVarint(SHARE)
+                .writeVarint(1)
+                .writeVarint(2)
+                .writeBoolean(true));
+        group.replay(new ByteWriter().writeByte(17).writeVarint(SHARE).writeVarint(1));
 
         assertThat(group.state().moves().notedAmong(IdRanges.of(SHARE))).isEmpty();
         assertThat(group.state().moves().sharesInTransit()).isEmpty();

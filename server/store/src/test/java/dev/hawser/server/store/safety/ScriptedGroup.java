@@ -52,6 +52,12 @@ public final class ScriptedGroup {
                 .get(0);
     }
 
+    /** Applies a command that is no longer written, from its bytes. */
+    public void replay(ByteWriter command) {
+        ByteWriter out = Batch.header(state.last() + 10, 0, new ByteWriter()).writeRaw(command.toArray());
+        Applier.apply(state, state.index() + 1, Batch.decode(out.toArray()));
+    }
+
     public void restartFromCheckpoint() {
         var checkpoint = new GroupCheckpoint(state, 16);
         state = new GroupState(0);
