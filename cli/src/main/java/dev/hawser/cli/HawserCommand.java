@@ -15,6 +15,7 @@ import dev.hawser.cli.data.DeleteCommand;
 import dev.hawser.cli.data.GetCommand;
 import dev.hawser.cli.data.ResolveCommand;
 import dev.hawser.cli.data.WatchCommand;
+import dev.hawser.cli.recover.RecoverCommand;
 import dev.hawser.cli.setup.ClusterCommand;
 import dev.hawser.cli.setup.InitCommand;
 import dev.hawser.cli.setup.SecurityCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             ForceRejoinCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RecoverCommand.class,
             GetCommand.class,
             WatchCommand.class,
             ResolveCommand.class,

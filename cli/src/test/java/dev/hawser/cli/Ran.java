@@ -7,8 +7,8 @@ import java.io.StringWriter;
 import java.util.Arrays;
 
 /** A run of the hawser command in this process, with all that it printed. */
-record Ran(int exitStatus, String output) {
-    static Ran hawser(Object... arguments) {
+public record Ran(int exitStatus, String output) {
+    public static Ran hawser(Object... arguments) {
         var output = new StringWriter();
         var writer = new PrintWriter(output, true);
         int exitStatus = HawserCommand.commandLine()
@@ -19,7 +19,7 @@ record Ran(int exitStatus, String output) {
     }
 
     /** Returns the output, of a run that must have succeeded. */
-    String succeeded() {
+    public String succeeded() {
         assertThat(exitStatus).as(output).isZero();
         return output;
     }

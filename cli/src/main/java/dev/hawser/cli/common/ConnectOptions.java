@@ -48,6 +48,11 @@ public final class ConnectOptions {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for the cluster.")
     private int timeoutSeconds = 10;
 
+    @Option(
+            names = "--as-operator",
+            description = "Also open the shares that a recovery has closed. It takes the admin right.")
+    private boolean asOperator;
+
     /** A pipe, such as standard input, can be read only once, and a command may connect several times. */
     private @Nullable String pipedToken;
 
@@ -69,6 +74,9 @@ public final class ConnectOptions {
             builder.token(() -> token);
         } else if (tokenFile != null) {
             presentToken(builder, tokenFile);
+        }
+        if (asOperator) {
+            builder.asOperator();
         }
         return builder.connectTimeout(timeout).deadline(timeout);
     }

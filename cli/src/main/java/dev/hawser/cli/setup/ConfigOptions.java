@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A server's configuration file, and the flags that override it. */
-final class ConfigOptions {
+public final class ConfigOptions {
     @Option(names = "--config", paramLabel = "FILE", description = "The TOML file; see docs/configuration.md.")
     private @Nullable Path file;
 
@@ -29,7 +29,7 @@ final class ConfigOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any setting, such as log.level=debug.")
     private @Nullable Map<String, String> settings;
 
-    ServerConfig load() {
+    public ServerConfig load() {
         Map<String, String> overrides = new HashMap<>(Objects.requireNonNullElse(settings, Map.of()));
         Optional.ofNullable(id).ifPresent(value -> overrides.put("id", value));
         Optional.ofNullable(listen).ifPresent(value -> overrides.put("listen", value));

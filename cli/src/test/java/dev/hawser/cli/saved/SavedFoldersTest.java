@@ -1,5 +1,6 @@
 package dev.hawser.cli.saved;
 
+import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,43 @@ class SavedFoldersTest {
             saved.cluster().startAll();
             findEverything(clients, expected);
         }
+    }
+
+    /** Every folder is sealed as its old server left it, so the recovery reads the old formats by itself. */
+    @ParameterizedTest
+    @MethodSource("setsWithWorkUnderWay")
+    void aRecoveryFindsEverythingToo(Path set, @TempDir Path folder) throws Exception {
+        try (var saved = SavedCluster.unpack(set, folder)) {
+            Path recovered = folder.resolve("recovered");
+            List<Object> build = new ArrayList<>(List.of("recover", "build", "--out", recovered));
+            for (ServerProcess server : saved.cluster().servers()) {
+                Path sealed = folder.resolve(server.id() + ".sealed");
+                hawser("recover", "seal", "--config", saved.cluster().folder().configFile(server.id()), sealed)
+                        .succeeded();
+                build.add(sealed);
+            }
+            assertThat(hawser(build.toArray()).succeeded()).contains("Nothing is lost.");
+            for (ServerProcess server : saved.cluster().servers()) {
+                hawser(
+                                "recover",
+                                "install",
+                                "--config",
+                                saved.cluster().folder().configFile(server.id()),
+                                recovered)
+                        .succeeded();
+            }
+            var clients = new Clients(saved.cluster());
+            transfers.putAll(saved.expected().transfers());
+            saved.cluster().startAll();
+            findEverything(clients, saved.expected());
+            commitMore(clients, saved.expected());
+        }
+    }
+
+    static List<Path> setsWithWorkUnderWay() throws IOException {
+        return sets().stream()
+                .filter(set -> set.getFileName().toString().matches("(in-doubt|moving).*"))
+                .toList();
     }
 
     private void findEverything(Clients clients, Expected expected) throws InterruptedException {

@@ -21,6 +21,7 @@ import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.placement.Control;
+import dev.hawser.server.shares.IdRanges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -118,9 +119,15 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public long startTime() {
+    public long outcomesFrom() {
         Directory directory = control.copy().latest();
-        return directory == null ? 0 : directory.provenance().startTime();
+        return directory == null ? 0 : directory.provenance().outcomesFrom();
+    }
+
+    @Override
+    public IdRanges closedShares() {
+        Directory directory = control.copy().latest();
+        return directory == null ? IdRanges.NONE : directory.provenance().closedShares();
     }
 
     @Override
@@ -311,7 +318,7 @@ final class ServerCatalog implements Catalog {
         if (!knowsTheTime || id.birth() - clock.now() <= TxId.BIRTH_SLACK_MICROS) {
             answer.fail(new Problem(
                     Problem.Code.UNAVAILABLE, "the gateway's time has not yet reached the birth of the id"));
-        } else if (directory.provenance().startTime() > 0) {
+        } else if (directory.provenance().outcomesFrom() > 0) {
             answer.accept(OF_A_REPLACED_CLUSTER);
         } else {
             answer.fail(new Problem(

@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.peers.Roster;
+import dev.hawser.server.shares.IdRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,11 @@ public interface Catalog extends Roster {
     @Nullable
     Secret secret();
 
-    /** Returns 0, or if the cluster was restored from a backup, a time above every birth in that. */
-    long startTime();
+    /** See {@link Provenance#outcomesFrom}. It is 0 unless the cluster was restored from a backup, or recovered with a loss. */
+    long outcomesFrom();
+
+    /** See {@link Provenance#closedShares}. */
+    IdRanges closedShares();
 
     /** Tells whether the cluster may still be waiting for a restore, or for its end. */
     boolean awaitsRestore();

@@ -408,6 +408,20 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Opens to everyone the shares that a recovery has closed. */
+    record OpenClosedShares() implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(
+                    state.directory().with(state.directory().provenance().withoutClosedShares()));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(95);
+        }
+    }
+
     /** Notes that somebody is about to be given a ticket to delete a share, unless that has been noted. */
     record AskDelete(int share, long time) implements Command {
         @Override
@@ -584,6 +598,7 @@ public sealed interface Command extends Message {
             case 29 -> new HoldShares();
             case 27, 28, 30, 40 -> PastForces.read(kind, in);
             case 41 -> new BeginEra(in.readLong());
+            case 95 -> new OpenClosedShares();
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());
             case 58 -> new RecallFences(in.readVarint(), in.readInt());

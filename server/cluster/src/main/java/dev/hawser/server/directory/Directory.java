@@ -67,9 +67,11 @@ public record Directory(
                 : new Directory(cluster, secret, placement, history.next(), next, layout, shares);
     }
 
-    /** Tells whether it has never had a share or a restore. */
+    /** Tells whether it has never had a share, a restore or a recovery. */
     public boolean mayBeRestored() {
-        return shares().highestId() == 0 && provenance().backup() == 0;
+        return shares().highestId() == 0
+                && provenance().backup() == 0
+                && provenance().succession() == null;
     }
 
     Directory with(Layout next) {

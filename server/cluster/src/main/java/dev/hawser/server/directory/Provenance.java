@@ -3,14 +3,50 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.shares.IdRanges;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a cluster's first data comes from.
  *
  * @param backup names the backup that the cluster is restored from, or is 0
- * @param startTime cluster time is never below this, which is the backup's time
+ * @param startTime cluster time is never below this, which is the backup's time, or lies above all times of a recovered cluster
+ * @param succession what it has taken over from the cluster that it was recovered from, or null if it was not
  */
-public record Provenance(Phase phase, long backup, long startTime) {
+public record Provenance(
+        Phase phase, long backup, long startTime, @Nullable Succession succession) {
+    /** Stands in the place of the phase, and says that a succession follows. A recovered cluster always serves. */
+    private static final int RECOVERED = 3;
+
+    public Provenance(Phase phase, long backup, long startTime) {
+        this(phase, backup, startTime, null);
+    }
+
+    /** Tells whether this cluster has everything that the other one has committed, or ever will. */
+    public boolean succeeds(long cluster) {
+        return succession != null && succession.predecessors().contains(cluster);
+    }
+
+    /** Returns the birth below which an id may have committed in an earlier cluster, without a record in this one. */
+    public long outcomesFrom() {
+        return succession == null ? startTime : succession.outcomesFrom();
+    }
+
+    /** Returns the ids of the shares that only operators may open, as a recovery may have lost commits of theirs. */
+    public IdRanges closedShares() {
+        return succession == null ? IdRanges.NONE : succession.closedShares();
+    }
+
+    Provenance withoutClosedShares() {
+        return succession == null
+                ? this
+                : new Provenance(
+                        phase,
+                        backup,
+                        startTime,
+                        new Succession(succession.predecessors(), succession.outcomesFrom(), IdRanges.NONE));
+    }
+
     /** How far a restore has come. */
     public enum Phase {
         SERVING,
@@ -52,10 +88,19 @@ public record Provenance(Phase phase, long backup, long startTime) {
     }
 
     void write(ByteWriter out) {
-        out.writeEnum(phase).writeLong(backup).writeVarint(startTime);
+        out.writeByte(succession == null ? phase.ordinal() : RECOVERED)
+                .writeLong(backup)
+                .writeVarint(startTime);
+        if (succession != null) {
+            succession.write(out);
+        }
     }
 
     static Provenance read(ByteReader in) {
-        return new Provenance(in.readEnum(Phase.values()), in.readLong(), in.readVarint());
+        int tag = in.readByte();
+        ByteReader.require(tag >= 0 && tag <= RECOVERED, "a cluster has an unknown provenance");
+        return tag == RECOVERED
+                ? new Provenance(Phase.SERVING, in.readLong(), in.readVarint(), Succession.read(in))
+                : new Provenance(Phase.values()[tag], in.readLong(), in.readVarint());
     }
 }

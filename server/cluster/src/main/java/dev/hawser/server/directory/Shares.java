@@ -211,6 +211,14 @@ public final class Shares {
         return changed.equals(get(changed.id())) ? this : with(List.of(changed));
     }
 
+    /** Counts these ids as deleted, and replaces or adds the entries, which are in the order of their ids. */
+    Shares settled(IdRanges gone, List<ShareEntry> entries) {
+        return changed(
+                revision + 1,
+                deleted.plus(gone),
+                entries.stream().map(share -> new Row(share, revision + 1)).toList());
+    }
+
     /** Removes a share, and frees its name. */
     Shares without(ShareEntry share) {
         return changed(revision + 1, deleted.plus(IdRanges.of(share.id())), List.of());

@@ -25,6 +25,20 @@ public final class IdRanges {
         return new IdRanges(new int[] {id, Math.addExact(id, 1)});
     }
 
+    /** Takes ids in rising order. */
+    public static IdRanges of(List<Integer> ids) {
+        int[] bounds = new int[2 * ids.size()];
+        int count = 0;
+        for (int id : ids) {
+            if (count == 0 || bounds[count - 1] != id) {
+                bounds[count] = id;
+                count += 2;
+            }
+            bounds[count - 1] = Math.addExact(id, 1);
+        }
+        return new IdRanges(Arrays.copyOf(bounds, count));
+    }
+
     /** Returns so many ids, from the first on. */
     public static IdRanges from(int first, int count) {
         return count == 0 ? NONE : new IdRanges(new int[] {first, Math.addExact(first, count)});

@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
+import dev.hawser.server.shares.IdRanges;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,12 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public long startTime() {
+    public IdRanges closedShares() {
+        return IdRanges.NONE;
+    }
+
+    @Override
+    public long outcomesFrom() {
         return startTime;
     }
 

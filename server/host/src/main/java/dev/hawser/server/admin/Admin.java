@@ -88,6 +88,7 @@ public final class Admin {
             case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
             case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
             case "grow" -> grow(directory, order.groups(), call);
+            case "reopen" -> submit(new Command.OpenClosedShares(), "all shares are open", call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
                 control.client()

@@ -260,6 +260,17 @@ final class StatusDigest {
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }
+        List<String> closed = directory.shares().stream()
+                .filter(share -> directory.provenance().closedShares().contains(share.id()))
+                .map(share -> "'" + share.name() + "'")
+                .toList();
+        if (!closed.isEmpty()) {
+            problems.add(
+                    ("a recovery may have lost or torn commits of %d shares, such as %s, so only operators can open them. Check"
+                                    + " them against its report, mend them, and run 'hawser recover reopen'")
+                            .formatted(
+                                    closed.size(), String.join(", ", closed.subList(0, Math.min(5, closed.size())))));
+        }
         return problems;
     }
 

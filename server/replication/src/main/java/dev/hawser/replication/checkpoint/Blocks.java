@@ -13,19 +13,26 @@ import org.jspecify.annotations.Nullable;
  * A cursor over a checkpoint file: a header block, a block for each chunk, and an end mark. A block's checksum covers
  * its offset, so blocks cannot change places unnoticed. Damage is reported as {@link MalformedException}.
  */
-final class Blocks {
+public final class Blocks {
     private static final int PREFIX_BYTES = 2 * Integer.BYTES;
     private static final int END_MARK = -1;
     private static final int MAX_BLOCK_BYTES = 256 << 20;
 
     private long offset;
 
-    long offset() {
+    public Blocks() {}
+
+    /** Makes a cursor at a block other than the first. */
+    public Blocks(long offset) {
+        this.offset = offset;
+    }
+
+    public long offset() {
         return offset;
     }
 
     /** Writes a block, or for null the end mark. */
-    void write(Disk.File file, byte @Nullable [] block) throws IOException {
+    public void write(Disk.File file, byte @Nullable [] block) throws IOException {
         int length = block == null ? END_MARK : block.length;
         invariant(length <= MAX_BLOCK_BYTES, "a chunk of %s bytes could not be read back", length);
         byte[] bytes = block == null ? new byte[0] : block;
@@ -40,7 +47,7 @@ final class Blocks {
     }
 
     /** Reads a block, or returns null at the end mark. */
-    byte @Nullable [] read(Disk.File file) throws IOException {
+    public byte @Nullable [] read(Disk.File file) throws IOException {
         long room = file.size() - offset - PREFIX_BYTES;
         ByteReader.require(room >= 0, "the checkpoint is cut short");
         ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);

@@ -6,8 +6,10 @@ import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -40,17 +42,26 @@ public final class CheckpointFolder {
     public static Map<Integer, Long> scan(Disk disk) throws IOException {
         // A killed process may have left a rename that is visible but not durable.
         disk.syncFolder();
+        Map<Integer, Long> newest = newestOn(disk);
+        Set<String> kept = new HashSet<>();
+        newest.forEach((group, index) -> kept.add(name(group, index)));
+        for (String name : disk.list()) {
+            if (NAME.matcher(name).matches()
+                    ? !kept.contains(name)
+                    : UNFINISHED.matcher(name).matches()) {
+                disk.delete(name);
+            }
+        }
+        return newest;
+    }
+
+    /** Returns the index of each group's newest checkpoint. */
+    public static Map<Integer, Long> newestOn(Disk disk) throws IOException {
         Map<Integer, Long> newest = new TreeMap<>();
         for (String name : disk.list()) {
             Matcher checkpoint = NAME.matcher(name);
             if (checkpoint.matches()) {
-                int group = Integer.parseInt(checkpoint.group(1));
-                Long older = newest.put(group, Long.parseLong(checkpoint.group(2)));
-                if (older != null) {
-                    disk.delete(name(group, older));
-                }
-            } else if (UNFINISHED.matcher(name).matches()) {
-                disk.delete(name);
+                newest.merge(Integer.parseInt(checkpoint.group(1)), Long.parseLong(checkpoint.group(2)), Math::max);
             }
         }
         return newest;

@@ -39,7 +39,7 @@ public record CheckpointHeader(
                         terms.after(entry.position()));
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         var out = new ByteWriter().writeString(MAGIC).writeVarint(VERSION).writeVarint(group);
         last.write(out);
         members.write(out.writeVarint(membersIndex));
@@ -48,7 +48,7 @@ public record CheckpointHeader(
         return out.toArray();
     }
 
-    static CheckpointHeader decode(byte[] bytes) throws IOException {
+    public static CheckpointHeader decode(byte[] bytes) throws IOException {
         var in = new ByteReader(bytes);
         ByteReader.require(in.readString().equals(MAGIC), "the file is not a checkpoint");
         int version = in.readInt();

@@ -46,6 +46,7 @@ public final class Recovery {
     private byte[] lastFlush = new byte[0];
     private boolean damaged;
     private boolean doubted;
+    private Extent.@Nullable Found extent;
 
     private Recovery(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
         this.disk = disk;
@@ -55,6 +56,17 @@ public final class Recovery {
 
     /** Reads the log, leaving out each group's entries before its checkpoint, and readies it for writing. */
     public static Recovery read(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
+        Recovery recovery = inspect(disk, checkpointIndexes);
+        recovery.doubted = recovery.doubt();
+        recovery.tidy(Segments.numbersOn(disk));
+        if (recovery.extent == null || recovery.foundLoss()) {
+            new Extent(recovery.segments.oldestNumber(), recovery.lastSequence).write(disk);
+        }
+        return recovery;
+    }
+
+    /** Reads the log likewise, but changes nothing on the disk, and so marks no group as incomplete. */
+    public static Recovery inspect(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
         var recovery = new Recovery(disk, checkpointIndexes);
         List<Long> numbers = Segments.numbersOn(disk);
         for (long number : numbers) {
@@ -65,12 +77,26 @@ public final class Recovery {
         Extent.Found found = Extent.read(disk);
         recovery.damaged |=
                 found != null && recovery.lastSequence < found.extent().sequence();
-        recovery.doubted = recovery.doubt(found);
-        recovery.tidy(numbers);
-        if (found == null || recovery.foundLoss()) {
-            new Extent(recovery.segments.oldestNumber(), recovery.lastSequence).write(disk);
-        }
+        recovery.extent = found;
         return recovery;
+    }
+
+    /** Returns why the log may lack something of any group, or null. */
+    public @Nullable String flaw() {
+        if (damaged) {
+            return "The write-ahead log is damaged";
+        } else if (extent != null && lacksOldestSegment()) {
+            return "The write-ahead log lacks " + Segments.name(extent.extent().oldestSegment());
+        } else if (extent != null && extent.copied()) {
+            return "The data folder is a copy, and so may be an old one";
+        }
+        return extent == null && !allGroups().isEmpty()
+                ? "The file that says how far the write-ahead log reaches is missing or damaged"
+                : null;
+    }
+
+    private boolean lacksOldestSegment() {
+        return extent != null && segments.oldestNumber() > extent.extent().oldestSegment();
     }
 
     public Map<Integer, HardState> states() {
@@ -100,7 +126,8 @@ public final class Recovery {
         return incomplete;
     }
 
-    long lastSequence() {
+    /** Returns the number of the last flush that is intact. */
+    public long lastSequence() {
         return lastSequence;
     }
 
@@ -176,16 +203,9 @@ public final class Recovery {
     }
 
     /** Marks all groups as incomplete if the log may lack something though it can be read, and tells whether it may. */
-    private boolean doubt(Extent.@Nullable Found found) throws IOException {
-        String reason;
-        if (found != null && segments.oldestNumber() > found.extent().oldestSegment()) {
-            reason = "The write-ahead log lacks " + Segments.name(found.extent().oldestSegment());
-            refuseIfIrreplaceable(reason);
-        } else if (found != null && found.copied()) {
-            reason = "The data folder is a copy, and so may be an old one";
-        } else if (found == null && !allGroups().isEmpty()) {
-            reason = "The file that says how far the write-ahead log reaches is missing or damaged";
-        } else {
+    private boolean doubt() throws IOException {
+        String reason = flaw();
+        if (reason == null) {
             // A newcomer's checkpoint can be durable before its first record, so this says nothing of other groups.
             Set<Integer> unlogged = allGroups();
             unlogged.removeAll(lastStates.keySet());
@@ -193,6 +213,9 @@ public final class Recovery {
             return false;
         }
         if (!damaged) {
+            if (lacksOldestSegment()) {
+                refuseIfIrreplaceable(reason);
+            }
             incomplete.addAll(disk, allGroups());
             LOG.warn(
                     "{}. This server's replicas do not vote until they have caught up with the others. A group in which"
@@ -202,7 +225,8 @@ public final class Recovery {
         return true;
     }
 
-    private Set<Integer> allGroups() {
+    /** Returns the groups of which the disk has anything, even beyond damage. */
+    public Set<Integer> allGroups() {
         Set<Integer> groups = new TreeSet<>(lastStates.keySet());
         groups.addAll(checkpointIndexes.keySet());
         return groups;

@@ -112,7 +112,8 @@ public final class FileDisk implements Disk, Closeable {
                 "It is in use by another Hawser server. Stop that server, or give this one a folder of its own.");
     }
 
-    private static void sync(Path folder) throws IOException {
+    /** Makes the creations, renames and deletions in a folder durable. */
+    public static void sync(Path folder) throws IOException {
         try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
             channel.force(true);
         }
@@ -184,6 +185,30 @@ public final class FileDisk implements Disk, Closeable {
             lock.close();
             LOCKED.remove(folder);
         }
+    }
+
+    /** Opens a file that lies outside any data folder, and creates it for this user alone if it is missing. */
+    public static File openToWrite(Path file) throws IOException {
+        return new OpenFile(openPrivately(file));
+    }
+
+    /** Opens a file that lies outside any data folder. */
+    public static File openToRead(Path file) throws IOException {
+        return new OpenFile(FileChannel.open(file, StandardOpenOption.READ));
+    }
+
+    /** Moves files into a subfolder in their order. The others have moved for good before the last does. */
+    public void moveInto(String subfolder, List<String> names) throws IOException {
+        Path target = folder.resolve(subfolder);
+        create(target);
+        for (String name : names) {
+            if (name.equals(names.get(names.size() - 1))) {
+                sync(target);
+                sync(folder);
+            }
+            Files.move(folder.resolve(name), target.resolve(name));
+        }
+        sync(target);
     }
 
     private record OpenFile(FileChannel channel) implements File {

@@ -18,9 +18,28 @@ import org.jspecify.annotations.Nullable;
 public record FolderLabel(long cluster, int server) {
     private static final Pattern NAME = Pattern.compile("server-(\\d{1,9})-of-([0-9a-f]{16})");
 
-    /** Returns the label, or null if the folder has neither one nor any replica's files. */
+    /** The empty file that marks a folder into which a recovered cluster is still being written. */
+    public static final String INSTALLING = "installing";
+
+    /** Goes before the label of a sealed folder. Releases that know no seal then find a log without a label, and refuse it too. */
+    private static final String SEALED = "sealed-";
+
+    /**
+     * Returns the label, or null if the folder has neither one nor any replica's files.
+     *
+     * @throws IOException if no server may start on the folder
+     */
     public static @Nullable FolderLabel read(Disk disk) throws IOException {
         List<String> names = disk.list();
+        FolderLabel sealed = readSealed(disk);
+        if (names.contains(INSTALLING)) {
+            throw new IOException("'hawser recover install' was interrupted on it. Run that again");
+        } else if (sealed != null) {
+            throw new IOException(
+                    ("it was sealed for a recovery, and %s never starts on it again. Go on with 'hawser recover install':"
+                                    + " see 'Recovery' in docs/operations.md")
+                            .formatted(sealed.describe()));
+        }
         List<Matcher> labels =
                 names.stream().map(NAME::matcher).filter(Matcher::matches).toList();
         if (labels.size() > 1) {
@@ -28,8 +47,7 @@ public record FolderLabel(long cluster, int server) {
                     .formatted(names.stream().filter(NAME.asMatchPredicate()).toList()));
         }
         if (labels.size() == 1) {
-            Matcher label = labels.get(0);
-            return new FolderLabel(Long.parseUnsignedLong(label.group(2), 16), Integer.parseInt(label.group(1)));
+            return of(labels.get(0));
         }
         if (names.stream().anyMatch(name -> name.startsWith("wal-") || name.startsWith("group-"))) {
             throw new IOException(
@@ -43,8 +61,7 @@ public record FolderLabel(long cluster, int server) {
     public void claim(Disk disk) throws IOException {
         FolderLabel found = read(disk);
         if (found == null) {
-            disk.open(String.format(Locale.ROOT, "server-%d-of-%016x", server, cluster))
-                    .close();
+            disk.open(name()).close();
         } else if (!found.equals(this)) {
             throw new IOException(
                     ("it belongs to %s, and this is %s. Nothing in it was changed. Check the server's id, and"
@@ -54,7 +71,38 @@ public record FolderLabel(long cluster, int server) {
         disk.syncFolder();
     }
 
-    private String describe() {
+    /** Returns the label of a sealed folder, or null if the folder is not sealed. */
+    public static @Nullable FolderLabel readSealed(Disk disk) throws IOException {
+        return disk.list().stream()
+                .filter(name -> name.startsWith(SEALED))
+                .map(name -> NAME.matcher(name.substring(SEALED.length())))
+                .filter(Matcher::matches)
+                .map(FolderLabel::of)
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Seals the folder that has this label, for good, and changes nothing else in it. */
+    public void seal(Disk disk) throws IOException {
+        if (disk.list().contains(name())) {
+            disk.rename(name(), sealedName());
+        }
+        disk.syncFolder();
+    }
+
+    public String name() {
+        return String.format(Locale.ROOT, "server-%d-of-%016x", server, cluster);
+    }
+
+    public String sealedName() {
+        return SEALED + name();
+    }
+
+    private static FolderLabel of(Matcher label) {
+        return new FolderLabel(Long.parseUnsignedLong(label.group(2), 16), Integer.parseInt(label.group(1)));
+    }
+
+    public String describe() {
         return "server %d of cluster %s".formatted(server, Directory.nameOf(cluster));
     }
 }

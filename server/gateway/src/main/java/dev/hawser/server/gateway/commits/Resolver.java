@@ -193,7 +193,8 @@ public final class Resolver {
             if (!atDirectory.remove(this)) {
                 return;
             }
-            boolean predatesCluster = groupCount == Catalog.OF_A_REPLACED_CLUSTER || id.birth() < catalog.startTime();
+            boolean predatesCluster =
+                    groupCount == Catalog.OF_A_REPLACED_CLUSTER || id.birth() < catalog.outcomesFrom();
             findings = new Findings(groupCount, predatesCluster);
             startedAtMicros = routes.loop().nowMicros();
             waiting.add(this);

@@ -17,7 +17,6 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
-import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -267,7 +266,7 @@ final class Connection implements Link.Listener {
     private void welcome(Hello hello, Identity identity, List<ShareEntry> shares) {
         Problem problem = hello.operator() && !identity.isAdmin()
                 ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
-                : Rights.lackingOnFound(identity, Right.READ, shares);
+                : Rights.toOpen(identity, hello.operator(), shares, services.catalog());
         if (problem == null && isUseless(hello, shares)) {
             problem = OUT_OF_REACH;
         }

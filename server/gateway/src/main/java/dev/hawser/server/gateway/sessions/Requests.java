@@ -201,7 +201,7 @@ final class Requests {
     /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */
     private void join(int request, List<ShareEntry> shares, List<Long> views) {
         // The token may have been renewed while the directory was asked.
-        Problem problem = Rights.lackingOnFound(caller.identity(), Right.READ, shares);
+        Problem problem = Rights.toOpen(caller.identity(), forAnOperator, shares, services.catalog());
         if (problem != null) {
             fail(request, problem);
         } else if (frames.heldCountWith(shares) > maxOpenShares) {
@@ -247,7 +247,7 @@ final class Requests {
         Problem problem;
         if (services.catalog().awaitsRestore()) {
             problem = new Problem(Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
-        } else if (services.catalog().startTime() == 0) {
+        } else if (services.catalog().outcomesFrom() == 0) {
             problem = new Problem(Code.FORBIDDEN, "only a transaction's own identity, or an admin, may resolve it");
         } else {
             caller.send(new ToProcess.Resolved(resolve.request(), ToProcess.Resolution.EXPIRED, 0, 0));

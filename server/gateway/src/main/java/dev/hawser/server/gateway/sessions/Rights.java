@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -40,5 +41,21 @@ final class Rights {
 
     static List<String> names(List<ShareEntry> shares) {
         return shares.stream().map(ShareEntry::name).toList();
+    }
+
+    /** Returns why a session may not have these shares open, or null. */
+    static @Nullable Problem toOpen(Identity identity, boolean isOperator, List<ShareEntry> shares, Catalog catalog) {
+        Problem lacking = lackingOnFound(identity, Right.READ, shares);
+        if (lacking != null || isOperator) {
+            return lacking;
+        }
+        return shares.stream()
+                .filter(share -> catalog.closedShares().contains(share.id()))
+                .findFirst()
+                .map(share -> new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        "a recovery may have lost commits of share '%s', so it is closed until an operator has run 'hawser recover reopen'"
+                                .formatted(share.name())))
+                .orElse(null);
     }
 }

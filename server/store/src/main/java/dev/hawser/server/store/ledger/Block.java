@@ -66,6 +66,10 @@ final class Block {
         return found.size() == before;
     }
 
+    void forEachVerdict(Consumer<Verdict> action) {
+        decode(data, birth -> true, action);
+    }
+
     void forEachBirth(LongConsumer action) {
         forEachBirth(data, action);
     }

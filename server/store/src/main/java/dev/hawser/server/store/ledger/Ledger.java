@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,22 @@ public final class Ledger {
         return verdictsOn(id).stream()
                 .flatMap(verdict -> verdict.groups().stream())
                 .toList();
+    }
+
+    /** A commit on which several groups have voted. */
+    public record SharedCommit(TxId id, long time, List<Integer> groups) {}
+
+    /** Goes through the remembered commits across groups that are later than the time, in no particular order. */
+    public void forEachSharedCommitAfter(long time, Consumer<SharedCommit> action) {
+        logs.forEach((origin, log) -> log.freeze(origin).stream()
+                .flatMap(piece -> piece.blocks().stream())
+                .filter(block -> block.newestCommit > time)
+                .forEach(block -> block.forEachVerdict(verdict -> {
+                    if (!verdict.groups().isEmpty() && verdict.detail() > time) {
+                        var id = new TxId(origin.owner(), origin.number(), verdict.birth());
+                        action.accept(new SharedCommit(id, verdict.detail(), verdict.groups()));
+                    }
+                })));
     }
 
     /** Records a commit on which these groups have voted. */

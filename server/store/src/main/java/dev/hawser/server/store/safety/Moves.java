@@ -274,6 +274,22 @@ public final class Moves {
         }
     }
 
+    /**
+     * Ends all moves of a share at once, which is safe only while no group runs and all do so.
+     *
+     * @param objects what this group serves from now on, or null if the holder is another group
+     */
+    void settle(int share, int move, int holder, @Nullable ShareObjects objects) {
+        inTransit.remove(share);
+        if (objects != null) {
+            state.shares.put(share, objects);
+            places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));
+        } else {
+            state.shares.remove(share);
+            places.put(share, new Place(Stage.GONE, move, holder, 0, 0));
+        }
+    }
+
     /** A deleted share needs no note, as nothing of it is served, sealed or taken in again. */
     void forget(int share) {
         places.remove(share);

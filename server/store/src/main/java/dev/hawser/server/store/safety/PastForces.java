@@ -39,6 +39,11 @@ public final class PastForces {
         return checkedTerm < forcedTerm;
     }
 
+    /** Notes that a recovery has settled every share. */
+    void finish() {
+        checkedTerm = forcedTerm;
+    }
+
     /** Tells whether an operator has accepted the loss of what was committed in this term. */
     boolean excuse(int term) {
         return forcedTerm - term >= SKIPPED_TERMS;

@@ -1,0 +1,91 @@
+package dev.hawser.cli.recover;
+
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.recovery.Losses;
+import dev.hawser.server.recovery.Rebuild;
+import dev.hawser.server.recovery.SealedFolder;
+import dev.hawser.server.store.safety.OfflineVotes.Unshared;
+import java.util.List;
+
+/** What a recovery keeps and what it may lose, for people. No list in it is cut short, as the operator has no other. */
+record ReportText(Rebuild rebuild, List<SealedFolder> folders) {
+    @Override
+    public String toString() {
+        Directory directory = rebuild.directory();
+        Losses losses = rebuild.losses();
+        var text = new StringBuilder("The folders of servers %s of cluster %s have %,d objects in %,d shares.%n"
+                .formatted(
+                        folders.stream()
+                                .map(SealedFolder::server)
+                                .distinct()
+                                .sorted()
+                                .toList(),
+                        Directory.nameOf(directory.cluster()),
+                        rebuild.objectCount(),
+                        directory.shares().count()));
+        if (losses.isEmpty()) {
+            return text.append("Nothing is lost. A sound majority of every group's voters is sealed.%n".formatted())
+                    .toString();
+        }
+        text.append("CONFIRMED COMMITS MAY BE LOST.%n".formatted());
+        losses.groups().forEach(group -> text.append(describe(group)));
+        section(
+                text,
+                "These shares may lack commits, and stay closed until 'hawser recover reopen'",
+                losses.shares().stream()
+                        .map(share -> "%s (group %d)".formatted(share.name(), share.group()))
+                        .toList());
+        section(
+                text,
+                "These have lost their names",
+                losses.nameless().stream().map(ShareEntry::name).toList());
+        section(
+                text,
+                "These commits are torn, so that what they have moved may be in two places or in none",
+                losses.torn().stream().map(ReportText::describeTorn).toList());
+        section(
+                text,
+                "These transactions are dropped whole, and may have been confirmed",
+                losses.dropped().stream()
+                        .map(attempt -> attempt.id().toString())
+                        .toList());
+        if (directory.layout().groupCount() > 1 && !losses.shares().isEmpty()) {
+            text.append(
+                    "%nOther commits of those shares may be torn too: if their outcomes have been forgotten, or their shares have moved since.%n"
+                            .formatted());
+        }
+        return text.toString();
+    }
+
+    private String describe(Losses.Group group) {
+        String state;
+        if (group.number() == Directory.GROUP) {
+            state = "(the directory) may lack the latest shares, moves, deletions and operators' commands";
+        } else if (group.source() == 0) {
+            state = "has no log left";
+        } else {
+            state =
+                    "goes on from server %d's log. It may lack any commit after cluster time %d, which is %.1f s before the last that these folders know"
+                            .formatted(
+                                    group.source(),
+                                    group.completeThrough(),
+                                    (rebuild.lastTime() - group.completeThrough()) / 1e6);
+        }
+        var text = new StringBuilder("%nGroup %d %s.%n".formatted(group.number(), state));
+        group.reasons().forEach(reason -> text.append("  %s%n".formatted(reason)));
+        return text.toString();
+    }
+
+    private static String describeTorn(Unshared commit) {
+        return "%s at cluster time %d: groups %s have it, and groups %s lack it"
+                .formatted(commit.id(), commit.time(), commit.knownTo(), commit.missingFrom());
+    }
+
+    private static void section(StringBuilder text, String heading, List<String> lines) {
+        if (!lines.isEmpty()) {
+            text.append("%n%s (%,d):%n".formatted(heading, lines.size()));
+            lines.forEach(line -> text.append("  %s%n".formatted(line)));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Hawser;
+import dev.hawser.Resolution;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.LocalCluster;
+import dev.hawser.launch.ServerProcess;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's recoveries of real servers, by the commands in the guide. */
+@Timeout(300)
+class RecoverTest {
+    private static final int MOVES = 20;
+
+    private final Path folder;
+    private final LocalCluster cluster;
+
+    RecoverTest(@TempDir Path folder) {
+        this.folder = folder;
+        cluster = LocalCluster.start(
+                folder.resolve("cluster"),
+                ClusterPlan.servers(3).groups(2).jvmOptions("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+    }
+
+    @Test
+    void oneLostDiskLosesNothingAndTwoCloseTheSharesUntilTheyAreChecked() throws Exception {
+        try (cluster) {
+            recoverWithoutLoss();
+            recoverFromOneOldFolder();
+        }
+    }
+
+    private void recoverWithoutLoss() throws IOException {
+        TransactionId committed = move();
+        TransactionId unused;
+        try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            unused = hawser.newTransactionId();
+        }
+        assertThat(step("seal", 1, "1.sealed").failed()).contains("in use");
+        cluster.servers().forEach(ServerProcess::kill);
+        cluster.server(3).wipe();
+        Map<String, Integer> before = filesIn(cluster.server(1).dataFolder());
+
+        step("seal", 1, "1.sealed").succeeded();
+        step("seal", 2, "2.sealed").succeeded();
+        step("seal", 2, "2.again").succeeded();
+        assertThat(step("seal", 2, "2.sealed").failed()).contains("never overwrites");
+        assertThat(step("seal", 3, "3.sealed").failed()).contains("no data folder");
+        cluster.server(1).start();
+        assertThatThrownBy(cluster.server(1)::awaitReady).hasMessageContaining("was sealed for a recovery");
+        byte[] whole = Files.readAllBytes(folder.resolve("2.sealed"));
+        Files.write(folder.resolve("2.short"), Arrays.copyOf(whole, whole.length - 100));
+        assertThat(build("first", "1.sealed", "2.short").failed()).contains("2.short is damaged or was cut short");
+        assertThat(build("first", "2.sealed", "2.again").failed()).contains("Only 1 of its 3 voters");
+        assertThat(build("first", "1.sealed", "2.sealed").succeeded()).contains("Nothing is lost.");
+        assertThat(step("install", 1, "1.sealed").failed()).contains("not a recovered cluster");
+        installAndStart("first");
+
+        try (Stream<Path> inData = Files.list(cluster.server(1).dataFolder())) {
+            assertThat(filesIn(inData.filter(Files::isDirectory).findAny().orElseThrow()))
+                    .isEqualTo(before);
+        }
+        hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
+        try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            assertThat(counts(hawser)).containsExactly((long) -MOVES, (long) MOVES);
+            assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Committed.class);
+            assertThat(hawser.resolve(unused)).isInstanceOf(Resolution.NothingWritten.class);
+        }
+    }
+
+    private void recoverFromOneOldFolder() {
+        cluster.server(3).kill();
+        TransactionId lost = move();
+        cluster.server(1).wipe();
+        cluster.server(2).kill();
+        assertThat(step("install", 3, "first").succeeded()).contains("nothing was changed");
+        step("seal", 3, "3.sealed").succeeded();
+
+        Ran refused = build("second", "3.sealed");
+        assertThat(refused.exitStatus()).isEqualTo(3);
+        assertThat(refused.output())
+                .contains("MAY BE LOST", "Server 1: It is not among", "yard (group", "--accept-data-loss 0,1,2");
+        assertThat(build("second", "3.sealed", "--accept-data-loss=1").exitStatus())
+                .isEqualTo(3);
+        assertThat(build("second", "1.sealed", "3.sealed").failed()).contains("files of one cluster");
+        assertThat(folder.resolve("second")).doesNotExist();
+        build("second", "3.sealed", "--accept-data-loss=0,1,2").succeeded();
+        assertThat(step("install", 2, "second").failed()).contains("may hold commits that the recovery has lost");
+        cluster.server(2).wipe();
+        installAndStart("second");
+
+        assertThat(hawser("status", "-c", cluster.addresses()).failed()).contains("'yard'", "hawser recover reopen");
+        try (Hawser planner = Hawser.builder(cluster.addresses())
+                        .deadline(Duration.ofSeconds(2))
+                        .connect();
+                Hawser operator =
+                        Hawser.builder(cluster.addresses()).asOperator().connect()) {
+            assertThatThrownBy(() -> planner.open("yard"))
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("closed until");
+            assertThat(counts(operator)).containsExactly((long) -MOVES, (long) MOVES);
+            assertThat(planner.resolve(lost)).isInstanceOf(Resolution.Expired.class);
+        }
+        hawser("get", "-c", cluster.addresses(), "--as-operator", "yard").succeeded();
+        hawser("recover", "reopen", "-c", cluster.addresses()).succeeded();
+        hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
+        move();
+    }
+
+    /** Commits across both groups, and returns the last id. */
+    private TransactionId move() {
+        try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            var shares = hawser.create(List.of("yard", "berth"));
+            TransactionId id = hawser.newTransactionId();
+            for (int i = 0; i < MOVES; i++) {
+                id = hawser.newTransactionId();
+                hawser.runAsync(TransactionOptions.DEFAULT.withId(id), tx -> {
+                            shares.get(0).counter("boxes").add(tx, -1);
+                            shares.get(1).counter("boxes").add(tx, 1);
+                        })
+                        .join();
+            }
+            return id;
+        }
+    }
+
+    private static List<Long> counts(Hawser hawser) {
+        return hawser.open(List.of("yard", "berth")).stream()
+                .map(share -> share.counter("boxes").get(hawser.snapshot()))
+                .toList();
+    }
+
+    private void installAndStart(String file) {
+        cluster.servers().forEach(server -> step("install", server.id(), file).succeeded());
+        cluster.startAll();
+    }
+
+    private Ran step(String step, int server, String file) {
+        return hawser("recover", step, "--config", cluster.folder().configFile(server), folder.resolve(file));
+    }
+
+    private Ran build(String output, String... filesAndOptions) {
+        return hawser(Stream.concat(
+                        Stream.of("recover", "build", "--out", folder.resolve(output)),
+                        Stream.of(filesAndOptions).map(word -> word.startsWith("--") ? word : folder.resolve(word)))
+                .toArray());
+    }
+
+    /** Returns a hash of each file, by its name before any seal. */
+    private static Map<String, Integer> filesIn(Path data) throws IOException {
+        Map<String, Integer> hashes = new TreeMap<>();
+        try (Stream<Path> files = Files.list(data)) {
+            for (Path file : files.filter(each -> !each.endsWith("lock")).toList()) {
+                hashes.put(
+                        file.getFileName().toString().replace("sealed-", ""),
+                        Files.readString(file, StandardCharsets.ISO_8859_1).hashCode());
+            }
+        }
+        return hashes;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.offline.SealedLog;
+import dev.hawser.server.shares.IdRanges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Group 0's state during a recovery: it is replayed, and then turned into the first directory of the new cluster. */
+public final class OfflineDirectory implements SealedLog.Player {
+    private @Nullable DirectoryState state;
+
+    @Override
+    public void restore(byte[] chunk) {
+        state = DirectoryState.read(new ByteReader(chunk));
+    }
+
+    @Override
+    public void apply(long index, byte[] bytes) {
+        Command command = Command.read(new ByteReader(bytes));
+        DirectoryState before = state == null ? ((Command.Adopt) command).adopted() : state;
+        try {
+            state = command.applyTo(before);
+        } catch (Refusal refused) {
+            state = before;
+        }
+    }
+
+    /** Takes a server's copy if it is later than all that the log has, and tells whether it did. */
+    public boolean adopt(Directory copy) {
+        boolean isLater = state == null || copy.version() > state.directory().version();
+        if (isLater) {
+            state = new DirectoryState(copy, state == null ? 0 : state.fencedThrough());
+        }
+        return isLater;
+    }
+
+    public boolean isEmpty() {
+        return state == null;
+    }
+
+    public Directory directory() {
+        return Objects.requireNonNull(state).directory();
+    }
+
+    public long timeReached() {
+        return Objects.requireNonNull(state).timeReached();
+    }
+
+    /** Returns an entry for a share whose creation the log has lost, and its name with it. */
+    public ShareEntry nameless(int id, int group) {
+        String name = "recovered-" + id;
+        while (directory().shares().get(name) != null) {
+            name += "-";
+        }
+        return new ShareEntry(id, name, directory().nextGeneration(), group, false);
+    }
+
+    /** Takes all shares that remain, by id. Every other id up to the highest counts as deleted. */
+    public void keepOnly(List<ShareEntry> remaining, int highestId) {
+        IdRanges gone = IdRanges.from(1, highestId)
+                .minus(IdRanges.of(remaining.stream().map(ShareEntry::id).toList()));
+        state = Objects.requireNonNull(state)
+                .with(directory().with(directory().shares().settled(gone, remaining)));
+    }
+
+    /**
+     * Returns the first state of the new cluster.
+     *
+     * @param floors where each group's log starts. As they are above zero, a founder that was not given the state counts as incomplete
+     * @param closedShares the shares that may lack commits, or null if nothing at all is lost
+     */
+    public DirectoryState successor(
+            long cluster,
+            List<Member> members,
+            int replicas,
+            IntFunction<Position> floors,
+            long startTime,
+            @Nullable IdRanges closedShares) {
+        DirectoryState old = Objects.requireNonNull(state);
+        Directory before = old.directory();
+        Succession earlier = before.provenance().succession();
+        Succession succession;
+        if (closedShares == null) {
+            List<Long> predecessors = new ArrayList<>(List.of(before.cluster()));
+            predecessors.addAll(earlier == null ? List.of() : earlier.predecessors());
+            succession = new Succession(
+                    predecessors,
+                    before.provenance().outcomesFrom(),
+                    before.provenance().closedShares());
+        } else {
+            succession = new Succession(
+                    List.of(), startTime, closedShares.plus(before.provenance().closedShares()));
+        }
+        var founding = new Founding(
+                cluster, members, replicas, before.layout().groupCount(), before.placement(), false, before.secret());
+        var directory = new Directory(
+                cluster,
+                before.secret(),
+                before.placement(),
+                before.history().next(),
+                new Provenance(Provenance.Phase.SERVING, before.provenance().backup(), startTime, succession),
+                layout(before.layout(), founding, floors),
+                before.shares());
+        return new DirectoryState(directory, closedShares == null ? old.fencedThrough() : startTime, old.orders());
+    }
+
+    /** Returns the one chunk of a state's checkpoint. */
+    public static byte[] checkpointOf(DirectoryState state) {
+        var out = new ByteWriter();
+        state.write(out);
+        return out.toArray();
+    }
+
+    /** The old places are kept if they can all be, as the groups are known to fit into the heaps there. */
+    private static Layout layout(Layout old, Founding founding, IntFunction<Position> floors) {
+        Layout layout = Layout.founded(founding).withBalancing(old.balancing());
+        List<Integer> stores = layout.activeStores();
+        boolean keepsPlaces = old.replicas() == layout.replicas()
+                && old.groups().stream().allMatch(group -> stores.containsAll(group.wanted()));
+        for (GroupEntry group : old.groups()) {
+            List<Integer> founders = keepsPlaces
+                    ? group.wanted().stream()
+                            .sorted(Comparator.comparing(server -> server != group.preferredLeader()))
+                            .toList()
+                    : layout.group(group.number()).founders();
+            layout = layout.with(GroupEntry.founded(group.number(), founders, group.bornAfter(), group.addedIn(), false)
+                    .settled(floors.apply(group.number())));
+        }
+        return layout;
+    }
+}

@@ -1,0 +1,36 @@
+package dev.hawser.server.recovery;
+
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.store.safety.OfflineVotes.Unshared;
+import java.util.List;
+
+/**
+ * All that a recovery may lose. With no group in it, nothing is lost, and the rest is empty too.
+ *
+ * @param shares those that may lack commits. Every other share has all that was ever committed to it
+ * @param nameless those shares that have lost their names, as they are now called
+ * @param torn commits that some of their groups have, and others lack
+ * @param dropped attempts that were aborted for lack of a vote which may have been lost, so that they may have been confirmed
+ */
+public record Losses(
+        List<Group> groups,
+        List<ShareEntry> shares,
+        List<ShareEntry> nameless,
+        List<Unshared> torn,
+        List<Unshared> dropped) {
+    /**
+     * A group whose best log may be short.
+     *
+     * @param source the server that had that log, or 0 if none had any
+     * @param completeThrough a data group has all its commits up to this cluster time
+     */
+    public record Group(int number, int source, long completeThrough, List<String> reasons) {}
+
+    public boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    public List<Integer> groupNumbers() {
+        return groups.stream().map(Group::number).toList();
+    }
+}

@@ -1,0 +1,265 @@
+package dev.hawser.server.recovery;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.offline.Archive;
+import dev.hawser.server.FolderMemory;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.DirectoryState;
+import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.OfflineDirectory;
+import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.Progress;
+import dev.hawser.server.shares.IdRanges;
+import dev.hawser.server.store.safety.OfflineGroup;
+import dev.hawser.server.store.safety.OfflineShares;
+import dev.hawser.server.store.safety.OfflineVotes;
+import dev.hawser.server.store.safety.OfflineVotes.Unshared;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The whole state of a cluster, as far as its sealed folders have it, in memory. It knows what may be lost before anything is written. */
+public final class Rebuild {
+    /**
+     * How far the new cluster's time starts beyond the last that the folders know. Old servers that were not sealed may run on, and an id
+     * that is born there must not pass for one whose outcome the new cluster would know.
+     */
+    public static final long LEAP_MICROS = Micros.ofSeconds(365 * 24 * 3_600);
+
+    private final List<SealedFolder> folders;
+    private final OfflineDirectory directory = new OfflineDirectory();
+    private final NavigableMap<Integer, OfflineGroup> groups = new TreeMap<>();
+    private final List<Survivors> survivors = new ArrayList<>();
+    private final NavigableMap<Integer, List<String>> doubts = new TreeMap<>();
+    private final long lastTime;
+    private final Losses losses;
+
+    /** Replays each group's best log, and makes the groups agree. */
+    public Rebuild(List<SealedFolder> folders) throws IOException {
+        this.folders = folders;
+        requireOneCluster();
+        replayDirectory();
+        for (GroupEntry entry : directory.directory().layout().groups()) {
+            if (entry.number() != Directory.GROUP) {
+                replay(entry);
+            }
+        }
+        lastTime = findLastTime();
+        losses = reconcile();
+        groups.values().forEach(group -> group.begin(lastTime + LEAP_MICROS, groups.size()));
+    }
+
+    public Losses losses() {
+        return losses;
+    }
+
+    /** Returns the old cluster's directory, with the shares that remain. */
+    public Directory directory() {
+        return directory.directory();
+    }
+
+    /** Returns the highest cluster time that any of the folders knows. */
+    public long lastTime() {
+        return lastTime;
+    }
+
+    public long objectCount() {
+        return groups.values().stream().mapToLong(OfflineGroup::objectCount).sum();
+    }
+
+    /**
+     * Writes the new cluster into an empty file, whatever is lost.
+     *
+     * @param cluster a random number other than 0
+     * @throws IllegalArgumentException if the servers are too few for the replicas
+     */
+    public RecoveredCluster write(long cluster, List<Member> members, int replicas, Archive into) throws IOException {
+        IdRanges closed = losses.isEmpty()
+                ? null
+                : IdRanges.of(losses.shares().stream().map(ShareEntry::id).toList());
+        DirectoryState first =
+                directory.successor(cluster, members, replicas, this::startOf, lastTime + LEAP_MICROS, closed);
+        List<Archive.Source> checkpoints = new ArrayList<>();
+        checkpoints.add(sink -> sink.accept(OfflineDirectory.checkpointOf(first)));
+        for (OfflineGroup group : groups.values()) {
+            checkpoints.add(sink -> {
+                StateMachine.Checkpoint checkpoint = group.checkpoint();
+                for (byte[] chunk = checkpoint.nextChunk(); chunk != null; chunk = checkpoint.nextChunk()) {
+                    sink.accept(chunk);
+                }
+            });
+        }
+        List<Integer> sealed = folders.stream().map(SealedFolder::server).toList();
+        return RecoveredCluster.write(into, directory().cluster(), sealed, first.directory(), checkpoints);
+    }
+
+    /** Terms and indexes go on from the old log's, so that what clients and witnesses know of it stays true. */
+    private Position startOf(int number) {
+        Position last = survivors.get(number).last();
+        OfflineGroup group = groups.get(number);
+        return new Position(last.term() + 1, Math.max(last.index(), group == null ? 0 : group.index()) + 1);
+    }
+
+    private void requireOneCluster() throws IOException {
+        SealedFolder first = folders.get(0);
+        for (SealedFolder folder : folders) {
+            if (folder.label().cluster() != first.label().cluster()) {
+                throw new IOException("%s is from %s, and %s from %s. Give the files of one cluster."
+                        .formatted(
+                                first.archive().name(),
+                                first.label().describe(),
+                                folder.archive().name(),
+                                folder.label().describe()));
+            }
+        }
+    }
+
+    private void replayDirectory() throws IOException {
+        var replicas = new Survivors(Directory.GROUP, folders);
+        survivors.add(replicas);
+        replicas.replay(directory);
+        List<SealedFolder> withCopies =
+                folders.stream().filter(folder -> folder.directory() != null).toList();
+        Directory newest = withCopies.stream()
+                .map(folder -> Objects.requireNonNull(folder.directory()))
+                .max(Comparator.comparingLong(Directory::version))
+                .orElse(null);
+        boolean isLogBehind = newest != null && directory.adopt(newest);
+        if (directory.isEmpty()) {
+            throw new IOException(
+                    "None of these folders has a whole directory. Add the sealed folder of any other server, or restore a backup.");
+        } else if (directory().provenance().phase() != Provenance.Phase.SERVING) {
+            throw new IOException("This cluster was still being restored. Restore the same backup into a new one.");
+        }
+        doubt(Directory.GROUP, replicas.doubts(directory().layout().group(Directory.GROUP)));
+        if (isLogBehind) {
+            doubt(Directory.GROUP, List.of("A server's copy of the directory is later than the best log."));
+        }
+        for (SealedFolder folder : withCopies) {
+            if (!directory()
+                    .history()
+                    .holds(Objects.requireNonNull(folder.directory()).history().bookmark())) {
+                doubt(
+                        Directory.GROUP,
+                        List.of("Server %d has another history of the directory.".formatted(folder.server())));
+            }
+        }
+    }
+
+    private void replay(GroupEntry entry) throws IOException {
+        int number = entry.number();
+        var replicas = new Survivors(number, folders);
+        var group = new OfflineGroup(number, entry.bornAfter(), replicas.committedIndex());
+        survivors.add(replicas);
+        groups.put(number, group);
+        replicas.replay(group);
+        // An added group serves nobody until the directory knows of its first leader.
+        if (entry.addedIn() == 0 || entry.led() || doubts.containsKey(Directory.GROUP)) {
+            doubt(number, replicas.doubts(entry));
+            for (SealedFolder witness : folders) {
+                for (Progress seen : witness.memory().commits()) {
+                    if (seen.bookmark().group() == number && group.hasLost(seen)) {
+                        doubt(number, List.of("Server %d has seen it commit more.".formatted(witness.server())));
+                    }
+                }
+            }
+        }
+    }
+
+    private long findLastTime() {
+        long time = directory.timeReached();
+        for (OfflineGroup group : groups.values()) {
+            time = Math.max(time, group.highestTime());
+        }
+        for (SealedFolder folder : folders) {
+            time = folder.memory().stores().stream()
+                    .mapToLong(FolderMemory.Heard::time)
+                    .reduce(Math.max(time, folder.memory().time()), Math::max);
+        }
+        return time;
+    }
+
+    /** What one group knows of another can show a loss that no folder admits to, such as that of volumes which were all rolled back. */
+    private Losses reconcile() {
+        var votes = new OfflineVotes(groups);
+        List<Unshared> aborted = votes.decideAll();
+        List<Unshared> torn = votes.findTorn();
+        for (Unshared commit : torn) {
+            commit.missingFrom().forEach(group -> doubt(group, List.of("It lacks commits that other groups have.")));
+        }
+        List<OfflineShares.Outcome> shares = OfflineShares.reconcile(groups, directory);
+        for (OfflineShares.Outcome share : shares) {
+            if (share.lostBy() != 0) {
+                doubt(share.lostBy(), List.of("It lacks shares that have moved to it."));
+            }
+            if (share.isNameless()) {
+                doubt(Directory.GROUP, List.of("It lacks shares that a group has."));
+            }
+        }
+        IntStream.concat(
+                        folders.stream()
+                                .flatMap(folder -> folder.logs().stream())
+                                .filter(log -> log.last().index() > 0)
+                                .mapToInt(log -> log.group()),
+                        shares.stream()
+                                .flatMap(share -> share.possibleHolders().stream())
+                                .mapToInt(group -> group))
+                .filter(group -> group > groups.size())
+                .forEach(group -> doubt(group, List.of()));
+        List<Losses.Group> lossy = new ArrayList<>();
+        for (Map.Entry<Integer, List<String>> doubted : doubts.entrySet()) {
+            int number = doubted.getKey();
+            OfflineGroup group = groups.get(number);
+            lossy.add(new Losses.Group(
+                    number,
+                    number < survivors.size() ? survivors.get(number).source() : 0,
+                    group == null ? 0 : group.completeThrough(),
+                    doubted.getValue()));
+        }
+        return new Losses(
+                lossy,
+                shares.stream()
+                        .filter(share -> share.lostBy() != 0
+                                || share.isNameless()
+                                || isAnyDoubted(List.copyOf(share.possibleHolders())))
+                        .map(OfflineShares.Outcome::share)
+                        .toList(),
+                shares.stream()
+                        .filter(OfflineShares.Outcome::isNameless)
+                        .map(OfflineShares.Outcome::share)
+                        .toList(),
+                torn,
+                aborted.stream()
+                        .filter(attempt -> isAnyDoubted(attempt.missingFrom()))
+                        .toList());
+    }
+
+    private boolean isAnyDoubted(List<Integer> some) {
+        return !Collections.disjoint(doubts.keySet(), some);
+    }
+
+    private void doubt(int group, List<String> reasons) {
+        boolean isUnknown = group > directory().layout().groupCount();
+        if (isUnknown) {
+            doubt(Directory.GROUP, List.of("It lacks groups that were added."));
+        }
+        for (String reason :
+                isUnknown ? List.of("The directory has lost that it was added, so nothing of it is kept.") : reasons) {
+            List<String> known = doubts.computeIfAbsent(group, unused -> new ArrayList<>());
+            if (!known.contains(reason)) {
+                known.add(reason);
+            }
+        }
+    }
+}

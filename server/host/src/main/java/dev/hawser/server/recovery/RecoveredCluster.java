@@ -1,0 +1,148 @@
+package dev.hawser.server.recovery;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.offline.Archive;
+import dev.hawser.replication.offline.Seed;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.directory.copy.DirectoryFile;
+import dev.hawser.server.directory.copy.FolderLabel;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A new cluster before its first start, as one file from which each of its servers gets its data folder. So no server has to learn its
+ * cluster from another, which might be an old one.
+ *
+ * @param predecessor the cluster that it was recovered from
+ * @param sealed the servers of that cluster whose folders went into it
+ * @param sections where each group's checkpoint is, by number
+ */
+public record RecoveredCluster(
+        Archive archive, long predecessor, List<Integer> sealed, Directory directory, List<Long> sections) {
+    private static final String KIND = "recovered cluster of Hawser, format 1";
+
+    /** Keeps the files of a sealed folder elsewhere. */
+    public interface Attic {
+        /** Moves these files out of the folder in their order, each durably before the last. */
+        void moveIn(FolderLabel owner, List<String> names) throws IOException;
+    }
+
+    static RecoveredCluster write(
+            Archive into, long predecessor, List<Integer> sealed, Directory directory, List<Archive.Source> checkpoints)
+            throws IOException {
+        Archive.Writer writer = into.begin(KIND);
+        List<Long> sections = new ArrayList<>();
+        for (Archive.Source checkpoint : checkpoints) {
+            sections.add(writer.add(checkpoint));
+        }
+        var manifest = new ByteWriter().writeLong(predecessor).writeInts(sealed);
+        directory.write(manifest);
+        writer.finish(manifest.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section))
+                .toArray());
+        return new RecoveredCluster(into, predecessor, sealed, directory, sections);
+    }
+
+    public static RecoveredCluster open(Archive archive) throws IOException {
+        return archive.readManifest(
+                KIND,
+                in -> new RecoveredCluster(
+                        archive,
+                        in.readLong(),
+                        in.readList(ByteReader::readInt),
+                        Directory.read(in),
+                        in.readList(ByteReader::readVarint)));
+    }
+
+    /**
+     * Makes a folder that of one of this cluster's servers. No server starts on it from the first change to the last, and after an
+     * interruption this begins again. The caller must keep servers off it meanwhile.
+     *
+     * @return false if the folder belongs to this cluster already, in which case it has not been changed
+     */
+    public boolean install(Disk disk, int server, Attic attic) throws IOException {
+        if (directory.layout().server(server) == null) {
+            throw new IOException("the recovered cluster has the servers %s, and this is server %d"
+                    .formatted(
+                            directory.layout().members().stream()
+                                    .map(ServerEntry::id)
+                                    .toList(),
+                            server));
+        }
+        if (!disk.list().contains(FolderLabel.INSTALLING)) {
+            FolderLabel found = SealedFolder.labelOf(disk);
+            if (found != null && found.server() != server) {
+                throw new IOException("it belongs to %s, and this is server %d. Nothing in it was changed"
+                        .formatted(found.describe(), server));
+            } else if (found != null && FolderLabel.readSealed(disk) == null) {
+                if (found.cluster() == directory.cluster()) {
+                    return false;
+                }
+                requireDispensable(found);
+                found.seal(disk);
+            } else if (found != null && found.cluster() == directory.cluster()) {
+                throw new IOException(
+                        "it was sealed as a folder of this very cluster, which this file would take back to its start");
+            } else if (found == null && new DirectoryFile(disk).exists()) {
+                throw new IOException(
+                        "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
+            }
+            disk.open(FolderLabel.INSTALLING).close();
+        }
+        disk.syncFolder();
+        clear(disk, attic);
+        new DirectoryFile(disk).save(directory);
+        List<Seed> seeds = directory.layout().groups().stream()
+                .filter(group -> group.founders().contains(server))
+                .map(group -> new Seed(
+                        group.number(), group.founders(), group.floor(), archive.section(sections.get(group.number()))))
+                .toList();
+        if (!seeds.isEmpty()) {
+            Seed.plant(disk, seeds);
+        }
+        disk.open(new FolderLabel(directory.cluster(), server).name()).close();
+        disk.syncFolder();
+        disk.delete(FolderLabel.INSTALLING);
+        disk.syncFolder();
+        return true;
+    }
+
+    /** A folder that nobody has sealed is sealed on the way only if it cannot hold anything that the recovery lacks. */
+    private void requireDispensable(FolderLabel found) throws IOException {
+        ServerEntry entry = directory.layout().server(found.server());
+        if (found.cluster() != predecessor) {
+            throw new IOException(
+                    ("it belongs to %s, and this file was recovered from cluster %s. Nothing in it was changed. To give that"
+                                    + " folder up, run 'hawser recover seal' on it first")
+                            .formatted(found.describe(), Directory.nameOf(predecessor)));
+        } else if (!directory.provenance().succeeds(predecessor)
+                && entry != null
+                && entry.member().store()) {
+            throw new IOException(
+                    "it was not sealed, and may hold commits that the recovery has lost. Nothing in it was changed."
+                            + " Run 'hawser recover seal' on it, and build again with that file too");
+        }
+    }
+
+    /** The sealed label leaves last. So while it is there all files are old, and without it all are left from an interrupted run. */
+    private static void clear(Disk disk, Attic attic) throws IOException {
+        FolderLabel old = FolderLabel.readSealed(disk);
+        List<String> names = new ArrayList<>(disk.list());
+        names.remove(FolderLabel.INSTALLING);
+        if (old != null) {
+            names.remove(old.sealedName());
+            names.add(old.sealedName());
+            attic.moveIn(old, names);
+        } else {
+            for (String name : names) {
+                if (name.matches("(wal|group|server)-.*")) {
+                    disk.delete(name);
+                }
+            }
+        }
+        disk.syncFolder();
+    }
+}

@@ -1,0 +1,139 @@
+package dev.hawser.server.recovery;
+
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.offline.SealedLog;
+import dev.hawser.server.FolderMemory;
+import dev.hawser.server.directory.GroupEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sealed replicas of one group. It picks the best log, and says whether that is sure to have every commit.
+ *
+ * <p><b>Why a sound majority is enough.</b> Take the voters of the best log's last change of members, committed or not, as Raft does. If
+ * a majority of them is sealed and has forgotten nothing, each would vote for that log in a term above all others, and never answer an
+ * older leader again. So the log could win an election, and a winner has every entry that was or ever will be committed. A winner also
+ * commits its whole tail, so keeping that is a step which the group could have taken itself.
+ */
+final class Survivors {
+    /** A store saves its clock every second. */
+    private static final long CLOCK_SLACK_MICROS = 3_000_000;
+
+    private final List<SealedFolder> folders;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final @Nullable Replica best;
+
+    private record Replica(SealedFolder folder, SealedLog log) {}
+
+    Survivors(int group, List<SealedFolder> folders) {
+        this.folders = folders;
+        for (SealedFolder folder : folders) {
+            folder.logs().stream()
+                    .filter(log -> log.group() == group)
+                    .forEach(log -> replicas.add(new Replica(folder, log)));
+        }
+        best = replicas.stream()
+                .max(Comparator.comparing(replica -> replica.log.last()))
+                .orElse(null);
+    }
+
+    /** Returns the end of the best log. */
+    Position last() {
+        return best == null ? Position.START : best.log.last();
+    }
+
+    /** Returns the server that has the best log, or 0. */
+    int source() {
+        return best == null || last().index() == 0 ? 0 : best.folder.server();
+    }
+
+    /** Returns how far the best log is known to be committed. */
+    long committedIndex() {
+        return replicas.stream()
+                .map(replica -> replica.log.committed())
+                .filter(this::holds)
+                .mapToLong(Position::index)
+                .max()
+                .orElse(0);
+    }
+
+    void replay(SealedLog.Player player) throws IOException {
+        if (best != null) {
+            best.log.replay(best.folder.archive(), player);
+        }
+    }
+
+    /** Returns the reasons for which the best log may lack commits, as sentences, or none. */
+    List<String> doubts(GroupEntry entry) {
+        List<String> doubts = new ArrayList<>();
+        List<Integer> voters = best == null || best.log.voters().isEmpty() ? entry.founders() : best.log.voters();
+        List<String> flaws = new ArrayList<>();
+        for (int voter : voters) {
+            String flaw = flawOf(voter);
+            if (!flaw.isEmpty()) {
+                flaws.add("Server %d: %s.".formatted(voter, flaw));
+            }
+        }
+        int sound = voters.size() - flaws.size();
+        if (2 * sound <= voters.size()) {
+            doubts.add("Only %d of its %d voters %s sealed and sound."
+                    .formatted(sound, voters.size(), sound == 1 ? "is" : "are"));
+            doubts.addAll(flaws);
+        }
+        if (last().isBefore(entry.floor())) {
+            doubts.add("The directory knows of later entries than any sealed folder has.");
+        }
+        replicas.stream()
+                .filter(replica -> last().isBefore(replica.log.floor()) || !holds(replica.log.committed()))
+                .forEach(replica -> doubts.add(
+                        "Server %d knows of entries that the best log lacks.".formatted(replica.folder.server())));
+        return doubts;
+    }
+
+    private boolean holds(Position entry) {
+        return best == null ? entry.index() == 0 : best.log.holds(entry);
+    }
+
+    /** Returns why the server's vote cannot be counted, or nothing. It may have several folders, as after a stand-in. */
+    private String flawOf(int server) {
+        return replicas.stream()
+                .filter(replica -> replica.folder.server() == server)
+                .map(this::flawOf)
+                .min(Comparator.comparing(flaw -> !flaw.isEmpty()))
+                .orElse(
+                        folders.stream().anyMatch(folder -> folder.server() == server)
+                                ? "It has nothing of the group"
+                                : "It is not among the sealed folders");
+    }
+
+    private String flawOf(Replica replica) {
+        SealedFolder folder = replica.folder;
+        if (!replica.log.flaw().isEmpty()) {
+            return replica.log.flaw();
+        } else if (isHeard(
+                folder,
+                heard -> heard.flushes() > folder.flushes()
+                        && heard.time() >= folder.memory().trustedAt())) {
+            return "Its disk was rolled back, as another server has heard of later writes to it";
+        }
+        // An admission that it lacks is also that of its own last start, unless the server was heard after this
+        // folder's time.
+        boolean isReplaced = best != null
+                && best.log.admissions().isReplaced(folder.server(), replica.log.last())
+                && isHeard(
+                        folder,
+                        heard -> heard.time() > folder.memory().time() + CLOCK_SLACK_MICROS
+                                && heard.flushes() < folder.flushes());
+        return isReplaced ? "It has run on another disk since" : "";
+    }
+
+    private boolean isHeard(SealedFolder folder, Predicate<FolderMemory.Heard> what) {
+        return folders.stream()
+                .flatMap(witness -> witness.memory().stores().stream())
+                .anyMatch(heard -> heard.store() == folder.server() && what.test(heard));
+    }
+}

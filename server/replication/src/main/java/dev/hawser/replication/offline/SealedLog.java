@@ -1,0 +1,78 @@
+package dev.hawser.replication.offline;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.log.Admissions;
+import dev.hawser.replication.log.Position;
+import dev.hawser.replication.log.Terms;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What a sealed folder has of one group, and where that is in its {@link Archive}.
+ *
+ * @param flaw why it may lack entries that it has acknowledged, or empty if it is sound
+ * @param last the end of what can be replayed, whether or not that was committed
+ * @param voters as of that end, or none while they are the founders
+ * @param committed an entry that the replica knew to be committed, though it may have lost it
+ * @param floor how far it knew the group's log to have reached
+ */
+public record SealedLog(
+        int group,
+        String flaw,
+        Position last,
+        List<Integer> voters,
+        Admissions admissions,
+        Terms terms,
+        Position committed,
+        Position floor,
+        long checkpointSection,
+        long commandsSection) {
+
+    /** All that a replay asks of a group's state machine. */
+    public interface Player {
+        /** Takes the checkpoint's chunks in order, if there is one. */
+        void restore(byte[] chunk);
+
+        /** Takes the commands after the checkpoint in order. */
+        void apply(long index, byte[] command);
+    }
+
+    /** Plays the log to its very end. */
+    public void replay(Archive archive, Player player) throws IOException {
+        archive.section(checkpointSection).writeTo(player::restore);
+        archive.section(commandsSection).writeTo(block -> {
+            for (var in = new ByteReader(block); in.hasMore(); ) {
+                player.apply(in.readVarint(), in.readBytes());
+            }
+        });
+    }
+
+    /** Tells whether it has this very entry. One that is too old to tell is taken to be the same. */
+    public boolean holds(Position entry) {
+        return entry.index() <= last.index() && !terms.excludes(entry);
+    }
+
+    public void write(ByteWriter out) {
+        last.write(out.writeVarint(group).writeString(flaw));
+        admissions.write(out.writeInts(voters));
+        terms.write(out);
+        committed.write(out);
+        floor.write(out);
+        out.writeVarint(checkpointSection).writeVarint(commandsSection);
+    }
+
+    public static SealedLog read(ByteReader in) {
+        return new SealedLog(
+                in.readInt(),
+                in.readString(),
+                Position.read(in),
+                in.readList(ByteReader::readInt),
+                Admissions.read(in),
+                Terms.read(in),
+                Position.read(in),
+                Position.read(in),
+                in.readVarint(),
+                in.readVarint());
+    }
+}

@@ -1,0 +1,89 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.replication.StateMachine;
+import dev.hawser.replication.offline.SealedLog;
+import dev.hawser.server.peers.Progress;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import java.util.List;
+
+/** A data group's state during a recovery. It is replayed, reconciled with the other groups, and written as a checkpoint. */
+public final class OfflineGroup implements SealedLog.Player {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    final int number;
+    final GroupState state;
+    private final long committedIndex;
+    private long completeThrough = -1;
+
+    /** Takes the index up to which the log that will be replayed is known to be committed. */
+    public OfflineGroup(int number, long bornAfter, long committedIndex) {
+        this.number = number;
+        this.state = new GroupState(bornAfter);
+        this.committedIndex = committedIndex;
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        GroupCheckpoint.load(state, chunk);
+    }
+
+    @Override
+    public void apply(long index, byte[] command) {
+        if (index > committedIndex) {
+            completeThrough = completeThrough();
+        }
+        Applier.apply(state, index, Batch.decode(command));
+    }
+
+    /**
+     * Returns a time up to which it has every commit that the group ever made. Its tail does not count, as that may be a deposed
+     * leader's, and have later times than what the group went on with.
+     */
+    public long completeThrough() {
+        return completeThrough >= 0 ? completeThrough : state.settled();
+    }
+
+    /** Returns the highest time that it has given out, proposed or learned. */
+    public long highestTime() {
+        return state.undecided.all().stream().mapToLong(Prepared::earliestTime).reduce(state.last, Math::max);
+    }
+
+    /** See {@link GroupState#hasLost}. */
+    public boolean hasLost(Progress seen) {
+        return state.hasLost(seen);
+    }
+
+    /** Returns the index of the last batch, which includes those of the recovery. */
+    public long index() {
+        return state.index;
+    }
+
+    public long objectCount() {
+        return state.objectCount();
+    }
+
+    /** Applies commands as if the group had logged them next. */
+    void log(List<Command> commands) {
+        log(state.last, commands);
+    }
+
+    private void log(long stamp, List<Command> commands) {
+        completeThrough = completeThrough();
+        Applier.apply(state, state.index + 1, new Batch(stamp, 0, commands));
+    }
+
+    /** Readies it for a cluster with so many data groups, whose times start here. Nothing may be undecided any more. */
+    public void begin(long startTime, int groupCount) {
+        log(startTime, List.of());
+        // The directory may have lost groups and versions that these name. No ticket to delete a share outlives the
+        // leap of time.
+        state.highestPartner = Math.min(state.highestPartner, groupCount);
+        state.deletionVersion = 0;
+        state.pastForces.finish();
+    }
+
+    public StateMachine.Checkpoint checkpoint() {
+        return new GroupCheckpoint(state, CHUNK_BYTES);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.safety.Tally;
+import dev.hawser.server.store.log.Command;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides the prepared attempts of all groups during a recovery, and finds the commits that not all their groups have.
+ *
+ * <p>It does what the leaders would have done: a group that has not voted votes no, and the decision follows from the votes. If every log
+ * has all that was committed, no other decision can have been made. If one has lost its yes, the attempt may have been confirmed.
+ */
+public final class OfflineVotes {
+    private static final Denial NO_VOTE = Denial.of(Denial.Reason.ABANDONED);
+
+    private final NavigableMap<Integer, OfflineGroup> groups;
+
+    /**
+     * Work that some of its groups know nothing of.
+     *
+     * @param time that of the commit, or 0 for an attempt that has been dropped
+     */
+    public record Unshared(TxId id, long time, List<Integer> knownTo, List<Integer> missingFrom) {}
+
+    /** Takes all data groups by number. */
+    public OfflineVotes(NavigableMap<Integer, OfflineGroup> groups) {
+        this.groups = groups;
+    }
+
+    /** Leaves nothing undecided, and returns the attempts that were aborted only because some group has no vote on them. */
+    public List<Unshared> decideAll() {
+        Map<TxId, Unshared> dropped = new TreeMap<>();
+        Map<Integer, List<Command>> commands = new TreeMap<>();
+        groups.keySet().forEach(group -> commands.put(group, new ArrayList<>()));
+        for (OfflineGroup group : groups.values()) {
+            var voter = new Voter(group.number, group.state);
+            for (Prepared prepared : group.state.undecided.all()) {
+                var others = new Tally();
+                List<Integer> silent = new ArrayList<>();
+                for (int number : prepared.groups()) {
+                    OfflineGroup other = groups.get(number);
+                    Vote vote = other == null ? null : other.state.voteOn(prepared.id());
+                    if (vote == null) {
+                        silent.add(number);
+                    } else if (number != group.number) {
+                        others.add(number, vote);
+                    }
+                }
+                if (!silent.isEmpty() && !others.isDenied() && others.reportedCommitTime() == 0) {
+                    TxId id = prepared.id().id();
+                    dropped.put(id, unshared(id, 0, prepared.groups(), silent));
+                }
+                for (int number : silent) {
+                    others.add(number, new Vote.No(NO_VOTE));
+                    // The sender may repeat its attempt in the new cluster, where it must not pass.
+                    commands.getOrDefault(number, new ArrayList<>()).add(new Command.Deny(prepared.id(), NO_VOTE));
+                }
+                Objects.requireNonNull(commands.get(group.number))
+                        .add(Objects.requireNonNull(voter.decision(prepared, others)));
+            }
+        }
+        commands.forEach(
+                (group, its) -> Objects.requireNonNull(groups.get(group)).log(its));
+        return List.copyOf(dropped.values());
+    }
+
+    /** Returns the remembered commits that some of their groups lack, by time. Nothing may be undecided. */
+    public List<Unshared> findTorn() {
+        long completeThrough = groups.values().stream()
+                .mapToLong(OfflineGroup::completeThrough)
+                .min()
+                .orElseThrow();
+        // A group that the directory has lost is complete through no time at all.
+        boolean lacksGroups = groups.values().stream().anyMatch(group -> group.state.highestPartner > groups.lastKey());
+        Map<TxId, Unshared> torn = new TreeMap<>();
+        for (OfflineGroup group : groups.values()) {
+            group.state.ledger.forEachSharedCommitAfter(lacksGroups ? 0 : completeThrough, commit -> {
+                List<Integer> lacking = commit.groups().stream()
+                        .filter(other -> other != group.number && lacks(other, commit.id(), commit.time()))
+                        .toList();
+                if (!lacking.isEmpty()) {
+                    torn.put(commit.id(), unshared(commit.id(), commit.time(), commit.groups(), lacking));
+                }
+            });
+        }
+        return torn.values().stream()
+                .sorted(Comparator.comparingLong(Unshared::time))
+                .toList();
+    }
+
+    /** An id that was born below a group's floor can no longer commit there, so its commit has been applied and forgotten. */
+    private boolean lacks(int number, TxId id, long time) {
+        OfflineGroup group = groups.get(number);
+        return group == null
+                || (time > group.completeThrough()
+                        && id.birth() >= group.state.ledger.floor()
+                        && group.state.ledger.commitTimeOf(id) == 0);
+    }
+
+    private static Unshared unshared(TxId id, long time, List<Integer> all, List<Integer> lacking) {
+        Set<Integer> absent = Set.copyOf(lacking);
+        return new Unshared(
+                id, time, all.stream().filter(group -> !absent.contains(group)).toList(), lacking);
+    }
+}
