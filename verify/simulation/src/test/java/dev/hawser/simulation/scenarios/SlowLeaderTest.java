@@ -20,7 +20,7 @@ class SlowLeaderTest {
 
     @BeforeEach
     void startWithTinyLogs() {
-        start(Shape.plain(3, 3, 3));
+        start(Shape.plain(3, 3, 3), 1);
     }
 
     @Test
