@@ -147,7 +147,9 @@ class ForkedDirectoryTest {
 
         assertThat(gateway.catalog().share("public")).isNull();
         assertThat(gateway.catalog().share("payroll")).isNotNull();
-        assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
+        assertThat(old.hawser().state()).isNotEqualTo(ConnectionState.CONNECTED);
+        assertThat(await(old.hawser().runAsync(tx -> map(old, "public").put(tx, "late", "value"))))
+                .isInstanceOf(Outcome.Refused.class);
     }
 
     /** The former voters cannot tell their start from one after a power cut. Only server 1 then meets the others. */
