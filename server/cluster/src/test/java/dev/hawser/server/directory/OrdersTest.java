@@ -1,10 +1,12 @@
 package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,23 @@ class OrdersTest {
         } catch (Refusal refusal) {
             return refusal.problem();
         }
+    }
+
+    @Test
+    void anOldForceSkipsIdsAndIsUnfinishedUntilEveryGroupHasBeenHeard() throws IOException {
+        long version = state.directory().version();
+        apply(oldBeginEra(3, 20_000, 0));
+        assertThat(state.directory().version()).isEqualTo(version + 1);
+        assertThat(state.directory().shares().deleted().size()).isEqualTo(100);
+
+        for (int group = 1; group <= state.directory().layout().groupCount(); group++) {
+            assertThatThrownBy(() -> PastForces.requireFinished(List.of(), state.directory()))
+                    .hasMessageContaining("in the middle of");
+            var heard = new ByteWriter().writeByte(27).writeVarint(group).writeVarint(1);
+            apply(Command.read(new ByteReader(heard.toArray())));
+        }
+
+        PastForces.requireFinished(List.of(), state.directory());
     }
 
     private static Command oldBeginEra(long era, int term, int forces) {

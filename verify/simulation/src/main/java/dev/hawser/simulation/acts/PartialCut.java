@@ -1,6 +1,5 @@
 package dev.hawser.simulation.acts;
 
-import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.kernel.runtime.Micros;
@@ -62,7 +61,7 @@ public final class PartialCut {
             Job job = start(client);
             jobs.add(job);
             var unused = job.ended().thenRun(() -> {
-                if (hasOutlivedItsId(job)) {
+                if (job.hasOutlivedItsId()) {
                     outlived.add(job);
                 }
             });
@@ -94,14 +93,5 @@ public final class PartialCut {
     private static void requireCommit(Job job) {
         Violation.require(
                 job.fate() == Fate.COMMITTED, () -> "during a partial cut, " + job + " ended as " + job.outcome());
-    }
-
-    /** Tells whether a job that has just ended was refused for the age of its id, and rightly so. */
-    private boolean hasOutlivedItsId(Job job) {
-        return cluster.shape().forgetsSoon()
-                && job.outcome() instanceof Outcome.Refused<?> refused
-                && refused.message().contains("older than the cluster keeps outcomes")
-                && cluster.highestClockMicros() - refused.id().birth()
-                        > cluster.shape().store().shortRetentionMicros();
     }
 }

@@ -76,6 +76,10 @@ public final class Recovery {
     private Job commitEverything(SimulatedClient auditor, long allHeardAtMicros) {
         Job job = audit.start(auditor, touchEverything(), TransactionOptions.DEFAULT);
         cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " commits");
+        if (job.hasOutlivedItsId()) {
+            // A tiny retention may be shorter than the time that recovery is allowed.
+            return audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
+        }
         long untilHeardMicros = allHeardAtMicros - stage.timeline().nowMicros();
         if (untilHeardMicros > 0
                 && job.outcome() instanceof Outcome.Refused<?> refused

@@ -67,6 +67,16 @@ public final class Job {
         return fate;
     }
 
+    /** Tells whether it has just been refused for the age of its id, and rightly so. */
+    public boolean hasOutlivedItsId() {
+        var cluster = audit.cluster();
+        return cluster.shape().forgetsSoon()
+                && outcome() instanceof Outcome.Refused<?> refused
+                && refused.message().contains("older than the cluster keeps outcomes")
+                && cluster.highestClockMicros() - refused.id().birth()
+                        > cluster.shape().store().shortRetentionMicros();
+    }
+
     /** Returns the commit's time, if it has committed. */
     public long time() {
         return time;

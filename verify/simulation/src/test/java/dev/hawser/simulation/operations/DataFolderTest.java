@@ -11,6 +11,8 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators who mix up, copy and tidy data folders. */
 class DataFolderTest {
@@ -27,6 +29,19 @@ class DataFolderTest {
         site.swapDisks(2, 3);
         List.of(1, 2, 3).forEach(site::start);
         assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"directory.forced", "directory.taking"})
+    void aFolderInTheMiddleOfAnOldForceIsRefusedUnchanged(String name) throws IOException {
+        var site = Site.ofThree();
+        site.crash(2);
+        site.folder(2).open(name).close();
+        List<String> files = site.folder(2).list();
+
+        assertThatThrownBy(() -> site.start(2)).hasMessageContainingAll("Nothing in it was changed", "hawser recover");
+
+        assertThat(site.folder(2).list()).isEqualTo(files);
     }
 
     @Test

@@ -25,7 +25,7 @@ class SlowLeaderTest {
 
     @Test
     void aServerThatTurnsSlowLosesTheLeadAndThenDelaysNobody() {
-        start(Shape.plain(3, 3, 3).with(ReplicationSettings.defaults().withSizes(8 << 10, 512)));
+        start(Shape.plain(3, 3, 3).with(ReplicationSettings.defaults().withSizes(8 << 10, 512)), 1);
         int calm = slowAServerUntilItHasLostTheLead();
 
         assertThat(commitsInThreeSeconds()).allMatch(commits -> commits > calm * 8 / 10);
@@ -116,10 +116,6 @@ class SlowLeaderTest {
         story.passMillis(8_000);
 
         assertThat(story.shares.stream().map(story::leaderOf)).containsExactlyElementsOf(before);
-    }
-
-    private void start(Shape shape) {
-        start(shape, 1);
     }
 
     private void start(Shape shape, long seed) {
