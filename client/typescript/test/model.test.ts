@@ -148,9 +148,12 @@ test.for([1, 2, 3, 4])('both clients follow one model, from seed %i', async (see
   for (let round = 0; round < 250; round++) {
     const [isNew, inJava] = [random(2) === 0, random(2) === 0];
     const script = { isNew, steps: Array.from({ length: 1 + random(4) }, () => randomStep(isNew)) };
-    if (inJava) await cluster.ask(`play ${share.name} ${JSON.stringify(script)}`);
-    else await play(hawser, share, script);
-    model.play(script);
+    const answer = await (inJava
+      ? cluster.ask(`play ${share.name} ${JSON.stringify(script)}`)
+      : play(hawser, share, script));
+    const builds = script.steps.some(({ action }) => ['put', 'edit', 'takeSize'].includes(action));
+    if (answer === 'refused') expect(!isNew && builds, 'only what an old program builds is refused').toBe(true);
+    else model.play(script);
 
     const stored = await hawser.transact((tx) => ({
       slots: share.map('slots').scan(tx),

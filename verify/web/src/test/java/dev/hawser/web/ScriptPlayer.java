@@ -61,12 +61,16 @@ final class ScriptPlayer {
         // A transaction that reads everything brings the snapshot up to the other client's last commit.
         hawser.run(tx -> share.inspector().collections(tx));
         Snapshot earlier = hawser.snapshot();
-        hawser.run(tx -> {
-            Run<?> run = script.path("isNew").asBoolean()
-                    ? new Run<>(share, NewBox.class, tx, earlier)
-                    : new Run<>(share, OldBox.class, tx, earlier);
-            script.path("steps").forEach(run::step);
-        });
+        try {
+            hawser.run(tx -> {
+                Run<?> run = script.path("isNew").asBoolean()
+                        ? new Run<>(share, NewBox.class, tx, earlier)
+                        : new Run<>(share, OldBox.class, tx, earlier);
+                script.path("steps").forEach(run::step);
+            });
+        } catch (MappingException mayLoseAField) {
+            return "refused";
+        }
         return "played";
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.testkit.objects;
 
 import dev.hawser.Hawser;
 import dev.hawser.Records;
+import dev.hawser.Share;
 import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
@@ -43,14 +44,12 @@ final class RandomEditor {
     private boolean mayBeRefused;
 
     @SuppressWarnings("unchecked")
-    RandomEditor(Hawser hawser, String share, String name, Class<?> boxType) {
+    RandomEditor(Hawser hawser, List<Share> shares, String name, Class<?> boxType) {
         this.hawser = hawser;
         type = (Class<Object>) boxType;
-        maps = List.of(
-                hawser.create(share).map(name, type),
-                hawser.create(share + "-ship").map(name, type));
-        list = hawser.create(share).list(name + "-list", type);
-        queue = hawser.create(share).queue(name + "-queue", type);
+        maps = List.of(shares.get(0).map(name, type), shares.get(1).map(name, type));
+        list = shares.get(0).list(name + "-list", type);
+        queue = shares.get(0).queue(name + "-queue", type);
     }
 
     void stock(List<?> boxes) throws Exception {

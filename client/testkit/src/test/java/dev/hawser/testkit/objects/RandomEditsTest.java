@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Hawser;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
+import dev.hawser.Share;
 import dev.hawser.testkit.TestCluster;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,7 @@ class RandomEditsTest {
 
     private final TestCluster cluster = TestCluster.start();
     private final Hawser hawser = cluster.connect();
+    private final List<Share> shares = List.of(hawser.create("yard"), hawser.create("ship"));
 
     @AfterAll
     void stop() {
@@ -126,9 +128,9 @@ class RandomEditsTest {
         int rebuilding = 0;
         int refused = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            var older = new RandomEditor(hawser, name + "-old", "yard" + seed, oldType);
-            var judge = new RandomEditor(hawser, name + "-old", "yard" + seed, Newer.Box.class);
-            var newer = new RandomEditor(hawser, name + "-new", "yard" + seed, Newer.Box.class);
+            var older = new RandomEditor(hawser, shares, name + "-old" + seed, oldType);
+            var judge = new RandomEditor(hawser, shares, name + "-old" + seed, Newer.Box.class);
+            var newer = new RandomEditor(hawser, shares, name + "-new" + seed, Newer.Box.class);
             var random = new Random(seed);
             List<Newer.Box> boxes =
                     random.ints(8).mapToObj(RandomEditsTest::box).toList();
