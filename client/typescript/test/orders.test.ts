@@ -61,6 +61,10 @@ test('a repeated deletion leaves a new share of that name alone', async () => {
 
   expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9 })).toBe(false);
   expect(await repeat).toContain('new share');
+
+  const third = hawser.delete('call').catch(String);
+  await gateway.located(5, 9);
+  expect(await third).toContain("delete('call', 9)");
 });
 
 test('a confirmed order is not said to be denied, since another gateway may carry it out', async () => {

@@ -74,6 +74,22 @@ describe('on a real cluster', () => {
     expect(await outcome).toMatchObject({ status: 'committed' });
   });
 
+  test('a guard for 0 holds for a negative zero that the copy has yet to show, and one for 1 does not', async () => {
+    const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
+    const boxes = (await late.create('tilted')).map<{ status: string; tilt: unknown }>('boxes');
+    await other.open('tilted');
+    proxy.hold('toProcess');
+    const tilt = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));
+    await other.transact((tx) => ['a', 'b'].forEach((key) => boxes.put(tx, key, { status: 'in', tilt })));
+
+    const outcomes = ['a', 'b'].map((key, tilt) =>
+      late.tryTransact((tx) => boxes.update(tx, key, { set: { status: 'lifted' }, onlyIf: { tilt } })),
+    );
+    proxy.heal();
+
+    expect(await Promise.all(outcomes)).toMatchObject([{ status: 'committed', runs: 2 }, { reason: 'guardFailed' }]);
+  });
+
   test('a second open waits for what was confirmed before it', async () => {
     const { late, proxy, slots } = await missAPut('second');
 
@@ -99,24 +115,6 @@ test('an open does not take the answer to an earlier one for current', async () 
   await gateway.endFrame(300, gateway.lastProbe);
   expect(onOpen).toHaveBeenCalled();
 });
-
-// This is still open. See journal/bugs/a-guard-trips-over-a-new-scale.md.
-test.fails(
-  'a denied guard for 0 awaits a fresh view, which may show a negative zero that Java has stored',
-  async () => {
-    const GUARD_FAILED = 5;
-    const { gateway, hawser, shares } = await ScriptedGateway.start();
-    const slots = shares[0]!.map<{ port: string; tilt: number }>('slots');
-    const body = vi.fn((tx: Transaction) => slots.update(tx, 'a', { set: { port: 'Hull' }, onlyIf: { tilt: 0 } }));
-    const onEnd = vi.fn();
-    void hawser.tryTransact(body).then(onEnd);
-    await pass(0);
-
-    await gateway.deny(body.mock.calls[0]![0].id, 'a', 7, GUARD_FAILED);
-
-    expect(onEnd).not.toHaveBeenCalled();
-  },
-);
 
 describe('a wait for a change', () => {
   async function startWaiting() {

@@ -36,6 +36,7 @@ const parts: Part[] = [
     guards: [
       { kind: 'presence', key: 'a', present: true },
       { kind: 'matches', key: 'a', fields: object },
+      { kind: 'matchesExactly', key: 'a', fields: object },
       { kind: 'between', key: 'a', min: MIN_I64, max: 4n },
     ],
     writes: [
@@ -146,6 +147,13 @@ const toProcess: ToProcess[] = [
   { kind: 'frameEnd', view: time, probe: 128 },
   { kind: 'committed', id, number: 2, time },
   { kind: 'denied', id, number: 2, rank: 900n, denial: { reason: 'impossibleTime', share: 7, key: 'a' } },
+  ...[{}, { found: { object: undefined } }, { found: { object } }].map((found): ToProcess => ({
+    kind: 'denied',
+    id,
+    number: 2,
+    rank: 900n,
+    denial: { reason: 'guardFailed', share: 7, key: 'a', ...found },
+  })),
   { kind: 'refused', id, number: 2, problem },
   { kind: 'turnGranted', id, turn: 2, rank: MAX_I64, limitMicros: 1_000_000 },
   { kind: 'resolved', request: 3, resolution: 'expired', time: 0, attempt: 0 },

@@ -1,26 +1,25 @@
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
-import { matches, patched } from '../kernel/fields.js';
+import { patched } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
 import { type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
 import {
-  matchesOnlyAsRead,
   decodeAt,
   difference,
   encodeObject,
   encodePatch,
   encodeReplacement,
-  leftoverIn,
   PLAIN_FIELD,
   withoutPlainValue,
 } from '../values/objects.js';
-import { holdsARecord, isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
+import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
+import { guardUpdate } from './update-guard.js';
 
 /** Some fields of a record. Null stands for a field that is not there. */
 export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
@@ -114,22 +113,8 @@ export abstract class SharedCollection extends Handle {
 
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
     const writer = this.writer(tx);
-    // Expecting no plain value keeps the fields from being merged into one. Beside a leftover one, the key is read for that.
-    const leftover = leftoverIn(writer.peek(key)) && leftoverIn(writer.get(key));
-    const fields = encodePatch(onlyIf, leftover ? new Map([[PLAIN_FIELD, leftover]]) : withoutPlainValue());
     const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
-    // A nested record has several stored forms, so only a copy that is current can say whether it is the expected one.
-    if (matchesOnlyAsRead(Object.values(onlyIf).some(holdsARecord) ? writer.get(key) : writer.peek(key), fields)) {
-      // The leader compares bytes, so the key is read in place of a guard.
-      writer.get(key);
-    } else if (writer.writesTo(key).length === 0) {
-      writer.guard({ kind: 'matches', key, fields });
-    } else if (!matches(writer.get(key), fields)) {
-      // The leader would check the guard before this transaction's earlier writes, so it was checked here. That rests
-      // on a read that may be stale, so the abort is left to the leader, which checks reads first.
-      writer.guard({ kind: 'presence', key, present: true });
-      writer.guard({ kind: 'presence', key, present: false });
-    }
+    guardUpdate(writer, key, onlyIf);
     writer.write({ kind: 'patchIfPresent', key, object: patch });
   }
 

@@ -13,9 +13,5 @@ export function versionOf(object: Uint8Array | undefined): string | undefined {
 /** Compares with the object as it was before the transaction's own writes, as the leader does for any guard. */
 export function requireVersion(writer: ShareWriter, key: Key, version: string | undefined): void {
   writer.get(key); // Counts as a read.
-  if (versionOf(writer.base.get(key)) === version) return;
-  // The copy may be stale, so the abort is left to the leader, with guards that cannot both hold. It checks reads first,
-  // and so has the body run again if the object has changed.
-  writer.guard({ kind: 'presence', key, present: true });
-  writer.guard({ kind: 'presence', key, present: false });
+  if (versionOf(writer.base.get(key)) !== version) writer.failGuard(key);
 }

@@ -1,6 +1,7 @@
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
 import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
+import type { OtherForms } from './other-forms.js';
 import { ShareWriter } from './share-writer.js';
 
 /** One run of a transaction's body. It is valid only until the body returns. */
@@ -22,7 +23,10 @@ export class TrackedReads implements ReadContext {
   protected readonly writers = new Map<string, ShareWriter>();
   readonly #notOpen = new Set<string>();
 
-  constructor(private snapshot: Snapshot) {}
+  constructor(
+    private snapshot: Snapshot,
+    private readonly otherForms?: OtherForms,
+  ) {}
 
   get time(): number {
     return this.snapshot.time;
@@ -37,7 +41,7 @@ export class TrackedReads implements ReadContext {
     if (this.snapshot.unavailableShares.includes(share)) this.unavailable.add(share);
     else if (!this.snapshot.copies.has(share)) this.#notOpen.add(share);
     let writer = this.writers.get(share);
-    if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.copyOf(share))));
+    if (!writer) this.writers.set(share, (writer = new ShareWriter(this.snapshot.copyOf(share), this.otherForms)));
     return writer;
   }
 
@@ -89,8 +93,9 @@ export class Draft extends TrackedReads implements Transaction {
     snapshot: Snapshot,
     readonly id: TransactionId,
     readonly run: number,
+    otherForms?: OtherForms,
   ) {
-    super(snapshot);
+    super(snapshot, otherForms);
   }
 
   /** Returns how the body ended, or nothing if the run has to wait and be repeated. It throws only for a misuse. */
@@ -138,6 +143,10 @@ export class Draft extends TrackedReads implements Transaction {
   deletedShareOf(parts: readonly Part[]): string | undefined {
     const isUsed = (id: number) => parts.some(({ share }) => share === id);
     return [...this.writers.values()].find(({ base }) => base.identity.isDeleted && isUsed(base.id))?.base.name;
+  }
+
+  get shareWriters(): ShareWriter[] {
+    return [...this.writers.values()];
   }
 
   nameOf(share: number): string | undefined {

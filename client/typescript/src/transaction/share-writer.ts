@@ -6,6 +6,7 @@ import { applyChange, type Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { type ShareCopy, ShareReader } from '../view/share-copy.js';
 import type { Guard, Part } from '../wire/attempt.js';
+import type { OtherForms } from './other-forms.js';
 
 /** A real append's key goes on with its commit's time, which is positive, so previews sort after them all. */
 const PREVIEWED_APPEND = '\x80';
@@ -14,6 +15,11 @@ const PREVIEWED_APPEND = '\x80';
 export class ShareWriter extends ShareReader {
   /** The key in doubt that ended the run, if one did. */
   doubtful: Key | undefined;
+
+  /** Whether it has a guard that is false if its reads are current. */
+  hasFalseGuard = false;
+  /** The conditions that its guards stand for. Any other guard means just what the leader checks. */
+  readonly conditions = new Map<Key, (object: Uint8Array) => boolean>();
 
   base: ShareCopy;
   tree: Tree;
@@ -24,7 +30,10 @@ export class ShareWriter extends ShareReader {
   readonly #writesByKey = new Map<Key, Write[]>();
   readonly #appendsByPreviewKey = new Map<Key, Write>();
 
-  constructor(base: ShareCopy) {
+  constructor(
+    base: ShareCopy,
+    private readonly otherForms?: OtherForms,
+  ) {
     super();
     this.base = base;
     this.tree = base.tree;
@@ -45,6 +54,26 @@ export class ShareWriter extends ShareReader {
 
   guard(guard: Guard): void {
     this.#guards.push(guard);
+  }
+
+  /**
+   * Dooms the run for a guard that is false on what it has read. That may be stale, so the abort is left to the leader, with guards that
+   * cannot both hold. It checks reads first, and so has the body run again if the object has changed.
+   */
+  failGuard(key: Key): void {
+    this.hasFalseGuard = true;
+    this.guard({ kind: 'presence', key, present: true });
+    this.guard({ kind: 'presence', key, present: false });
+  }
+
+  /** Tells whether a condition on the key is left to the leader, which sees the object as it is before this run's writes. */
+  leavesGuardToLeader(key: Key): boolean {
+    return !this.otherForms?.readsInstead && !this.#writesByKey.has(key) && !this.hasRead(key);
+  }
+
+  /** Returns the object that the leader most likely has, without counting it as read. */
+  likelyAtLeader(key: Key): Uint8Array | undefined {
+    return this.otherForms?.at(this.base.id, key) ?? this.peek(key);
   }
 
   write(write: Write): void {

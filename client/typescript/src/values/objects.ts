@@ -54,11 +54,15 @@ export function encodePatch(record: object, start: Fields = new Map(), stored?: 
   return writeFields(start);
 }
 
-/** Tells whether the object is read as a guard expects it, though it is stored in another form, as Java's negative zero and nulls are. */
-export function matchesOnlyAsRead(object: Uint8Array | undefined, expected: Uint8Array): boolean {
-  if (!object || matches(object, expected)) return false;
+/** Tells whether the object is a record that is read as a guard expects it, in whatever form it is stored. Java has several for zero and null. */
+export function matchesAsRead(object: Uint8Array, expected: Uint8Array): boolean {
+  const names = readFields(expected);
+  const fields = readFields(object);
+  // Release 0.2.0 could leave a plain value beside the fields of a record.
+  if (fields.size > 1) fields.delete(PLAIN_FIELD);
+  const guarded = writeFields(new Map([...fields].filter(([name]) => names.has(name))));
   try {
-    return matches(inOneForm(object), inOneForm(expected));
+    return matches(guarded, expected) || matches(inOneForm(guarded), inOneForm(expected));
   } catch {
     return false;
   }
@@ -71,12 +75,6 @@ function inOneForm(object: Uint8Array): Uint8Array {
 
 /** Starts a patch that removes any plain value, or the fields of a guard that expects none. */
 export const withoutPlainValue = (): Fields => new Map([[PLAIN_FIELD, NO_BYTES]]);
-
-/** Returns the plain value that release 0.2.0 left beside the fields of a record that was put over it. */
-export function leftoverIn(object: Uint8Array | undefined): Uint8Array | undefined {
-  const fields = object?.[0] === PLAIN_FIELD.length ? readFields(object) : undefined;
-  return fields && fields.size > 1 ? fields.get(PLAIN_FIELD) : undefined;
-}
 
 /** Returns the patch that makes one object of another. */
 export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {

@@ -122,10 +122,6 @@ function elementsOf(value: unknown): unknown[] {
 /** Tells whether what `encodeOver` makes of a value can depend on the stored one. */
 export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(value).some(isEdit);
 
-/** Tells whether there is a record in a value, be it built or read. */
-export const holdsARecord = (value: unknown): boolean =>
-  isRecord(value) || [...elementsOf(value), ...(value instanceof Map ? value.keys() : [])].some(holdsARecord);
-
 /**
  * Encodes a value as an edit of the stored one. A record that the application built keeps the stored fields that it does
  * not name, also where it is a field of another or a value in a map. Anything else replaces what is stored.

@@ -8,7 +8,7 @@ import { type TransactionId, writeId } from './id.js';
 /** A condition that the leader checks against the current state, before any of the attempt's writes. */
 export type Guard =
   | { kind: 'presence'; key: Key; present: boolean }
-  | { kind: 'matches'; key: Key; fields: Uint8Array }
+  | { kind: 'matches' | 'matchesExactly'; key: Key; fields: Uint8Array }
   | { kind: 'between'; key: Key; min: bigint; max: bigint };
 
 /** What an attempt did in one share. */
@@ -70,6 +70,8 @@ function writeGuard(out: Writer, guard: Guard): Writer {
       return out.byte(1).key(guard.key).bool(guard.present);
     case 'matches':
       return out.byte(2).key(guard.key).bytes(guard.fields);
+    case 'matchesExactly':
+      return out.byte(4).key(guard.key).bytes(guard.fields);
     case 'between':
       return out.byte(3).key(guard.key).signed(guard.min).signed(guard.max);
   }

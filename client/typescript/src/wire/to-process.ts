@@ -47,6 +47,8 @@ export interface Denial {
   /** 0 if the reason concerns no key. */
   readonly share: number;
   readonly key: Key;
+  /** What a failed guard met under its key, unless that was too large to send or has been forgotten. */
+  readonly found?: { readonly object: Uint8Array | undefined };
 }
 
 export type ToProcess =
@@ -97,11 +99,11 @@ export function decodePacket(packet: Uint8Array): ToProcess[] {
 const readInt = (input: Reader) => input.varint();
 const readString = (input: Reader) => input.string();
 const readProblem = (input: Reader): Problem => ({ code: input.oneOf(PROBLEMS), text: input.string() });
-const readDenial = (input: Reader): Denial => ({
-  reason: input.oneOf(DENIALS),
-  share: input.varint(),
-  key: input.key(),
-});
+function readDenial(input: Reader): Denial {
+  const denial = { reason: input.oneOf(DENIALS), share: input.varint(), key: input.key() };
+  if (denial.reason !== 'guardFailed' || input.byte() === 0) return denial;
+  return { ...denial, found: { object: input.byte() === 0 ? undefined : input.bytes() } };
+}
 
 function readMessage(input: Reader): ToProcess {
   const kind = input.byte();

@@ -235,6 +235,12 @@ export class ScriptedGateway {
     );
   }
 
+  /** Denies a guard, with the object that the leader has found, if it tells that. */
+  denyGuard(id: TransactionId, slot: string, attempt: number, found?: Uint8Array): Promise<void> {
+    const out = writeId(new Writer().byte(9), id).varint(attempt).varint(7).byte(5).varint(1).key(slotKey(slot));
+    return this.#say(found ? out.bool(true).bool(true).bytes(found) : out.bool(false));
+  }
+
   grant(id: TransactionId, rank: number, turn = 1, limitMicros = 1_000_000): Promise<void> {
     return this.#say(writeId(new Writer().byte(11), id).varint(turn).varint(rank).varint(limitMicros));
   }

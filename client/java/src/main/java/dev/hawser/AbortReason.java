@@ -4,7 +4,7 @@ package dev.hawser;
 public enum AbortReason {
     /** It lost to other transactions, or queued behind them, until its deadline. */
     CONFLICT,
-    /** The guard of an {@link Update} did not hold, or the object to update was absent. The body is not run again. */
+    /** The guard of an {@link Update} was false, or the object to update was absent. The body is not run again. */
     GUARD_FAILED,
     /** A {@link SharedCounter} would have left its bounds. The body is not run again. */
     OUT_OF_BOUNDS,

@@ -32,8 +32,9 @@ public final class Update {
     }
 
     /**
-     * Requires a field to have this value just before the update. A field that an older version of the record never wrote equals
-     * null, and also the default that it is read as. One that holds a constant which this version does not know equals nothing.
+     * Requires a field to be read as this value just before the update, in whatever form it is stored. Records and collections are
+     * compared by their contents, and other values by {@code equals}. A field that an older version of the record never wrote equals
+     * null, and also the default that it is read as.
      */
     public Update onlyIf(String field, @Nullable Object expected) {
         return new Update(values, with(guards, field, expected));

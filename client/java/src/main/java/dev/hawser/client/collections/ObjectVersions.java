@@ -2,7 +2,6 @@ package dev.hawser.client.collections;
 
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.Guard;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -30,10 +29,7 @@ final class ObjectVersions {
     static void require(ShareWriter share, Key key, @Nullable String version) {
         share.dependOn(key);
         if (!Objects.equals(of(share.base().get(key)), version)) {
-            // The copy may be stale, so the abort is left to the leader, with guards that cannot both hold. It checks
-            // reads first, and so has the body run again if the object has changed.
-            share.guard(new Guard.Presence(key, true));
-            share.guard(new Guard.Presence(key, false));
+            share.failGuard(key);
         }
     }
 }

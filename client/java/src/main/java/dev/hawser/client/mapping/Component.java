@@ -91,13 +91,6 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
                 && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
     }
 
-    /** Returns whether the value is no null that is left out, and may be what a missing field is read as. */
-    boolean mayBeDefault(@Nullable Object value) {
-        byte[] encoded = codec.encodeNullable(value);
-        return !(Tag.NULL.marks(Slice.of(encoded)) && codec.omitsNull())
-                && (property.hasDefault() || Arrays.equals(encoded, codec.encodeNullable(codec.whenMissing())));
-    }
-
     /** Returns the constructor's argument for an object that lacks the field. */
     @Nullable
     Object whenMissing() {

@@ -22,9 +22,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -74,26 +72,7 @@ record ScalarCodec(
         return Tag.NULL.marks(stored) ? whenNull != null : isInexact != null && isInexact.test(stored);
     }
 
-    /** Returns a stored value with a zero for each number and null in it, so that it hides only what is more than their form. */
-    static Slice withZeros(Slice value) {
-        return withZerosFor(part -> isNumber(part) || Tag.NULL.marks(part), value);
-    }
-
-    private static Slice withZerosFor(Predicate<Slice> isReplaced, Slice value) {
-        for (Tag tag : List.of(Tag.LIST, Tag.SET, Tag.MAP, Tag.RECORD)) {
-            if (tag.marks(value)) {
-                List<byte[]> parts = new ArrayList<>();
-                for (Slice part : Values.toParts(tag, value)) {
-                    boolean isName = tag == Tag.RECORD && parts.size() % 2 == 0;
-                    parts.add(Values.copy(isName ? part : withZerosFor(isReplaced, part)));
-                }
-                return Slice.of(Values.ofParts(tag, parts));
-            }
-        }
-        return isReplaced.test(value) ? Slice.of(Values.ofLong(0)) : value;
-    }
-
-    static boolean isNumber(Slice value) {
+    private static boolean isNumber(Slice value) {
         return Tag.INTEGER.marks(value) || Tag.FLOAT.marks(value) || Tag.DECIMAL.marks(value);
     }
 

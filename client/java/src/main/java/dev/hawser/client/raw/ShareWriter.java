@@ -11,7 +11,6 @@ import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +26,7 @@ public final class ShareWriter implements ShareReader {
     private final RunScope run;
     private final ReadSet reads;
     private final List<Guard> guards = new ArrayList<>(0);
-    private final Map<Key, Predicate<ShareCopy>> numberGuards = new LinkedHashMap<>(0);
+    private final Map<Key, Predicate<byte[]>> conditions = new HashMap<>(0);
     private final List<Write> writes = new ArrayList<>();
     private final Map<Key, List<Write>> writesByKey = new HashMap<>();
 
@@ -38,6 +37,8 @@ public final class ShareWriter implements ShareReader {
     private boolean writesUnnamedKeys;
 
     private @Nullable Preview preview;
+    private OtherForms otherForms = OtherForms.NONE;
+    private boolean hasFalseGuard;
 
     /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
     private final @Nullable Found[] lately = new Found[4];
@@ -112,13 +113,50 @@ public final class ShareWriter implements ShareReader {
         guards.add(guard);
     }
 
-    /** Notes that the key's guard is on a number, which has several stored forms, and how to judge it on a later copy. */
-    public void noteNumberGuard(Key key, Predicate<ShareCopy> holdsIn) {
-        numberGuards.put(key, holdsIn);
+    /** Adds a guard that stands for a condition on the object as the program reads it. Should the leader deny it, the condition decides. */
+    public void guard(Guard guard, Predicate<byte[]> condition) {
+        guard(guard);
+        conditions.put(guard.key(), condition);
     }
 
-    public Map<Key, Predicate<ShareCopy>> numberGuards() {
-        return numberGuards;
+    /** Has the leader deny the attempt with the key's object, for a condition of which no stored form is known to be true. */
+    public void askAbout(Key key, Predicate<byte[]> condition) {
+        guard(new Guard.Presence(key, true));
+        guard(new Guard.Presence(key, false), condition);
+    }
+
+    /**
+     * Dooms the run for a guard that is false on what it has read. That may be stale, so the abort is left to the leader, with guards that
+     * cannot both hold. It checks reads first, and so has the body run again if the object has changed.
+     */
+    public void failGuard(Key key) {
+        askAbout(key, object -> false);
+        hasFalseGuard = true;
+    }
+
+    public boolean hasFalseGuard() {
+        return hasFalseGuard;
+    }
+
+    /** Returns the conditions that its guards stand for, by key. */
+    public Map<Key, Predicate<byte[]>> conditions() {
+        return conditions;
+    }
+
+    /** Takes what the call's earlier attempts have learned. */
+    public void expect(OtherForms learned) {
+        otherForms = learned;
+    }
+
+    /** Tells whether a condition on the key is left to the leader, which sees the object as it is before this run's writes. */
+    public boolean leavesGuardToLeader(Key key) {
+        return !otherForms.equals(OtherForms.READ_INSTEAD) && !writesByKey.containsKey(key) && !hasRead(key);
+    }
+
+    /** Returns the object that the leader most likely has, without counting it as read. */
+    public byte @Nullable [] likelyAtLeader(Key key) {
+        byte[] denied = otherForms.at(base.name(), key);
+        return denied != null ? denied : peek(key);
     }
 
     public void write(Write write) {

@@ -3,6 +3,7 @@ package dev.hawser.client.transaction;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
+import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.RunScope;
 import dev.hawser.client.raw.ShareCopy;
@@ -32,6 +33,7 @@ final class Draft implements RawTransaction {
     private final int run;
     private final View snapshot;
     private final Views views;
+    private final OtherForms otherForms;
     private final Consumer<String> onNewerShare;
     private final int closingsBefore;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
@@ -52,7 +54,8 @@ final class Draft implements RawTransaction {
     private volatile @Nullable IllegalStateException useByAnotherThread;
 
     /** Takes whom to tell of a share that is newer than the snapshot, before the body is unwound. */
-    Draft(TransactionId id, int run, Views views, Consumer<String> onNewerShare) {
+    Draft(TransactionId id, int run, Views views, OtherForms otherForms, Consumer<String> onNewerShare) {
+        this.otherForms = otherForms;
         this.onNewerShare = onNewerShare;
         this.id = id;
         this.run = run;
@@ -105,6 +108,7 @@ final class Draft implements RawTransaction {
         Touch touch = touches.get(share);
         if (touch == null) {
             touch = touch(share);
+            touch.writer.expect(otherForms);
             touches.put(share, touch);
         }
         return touch.writer;

@@ -25,8 +25,6 @@ enum Stage {
     AWAITING_SHARE,
     /** The gateway's notice of a deletion that has denied it. Until then, opening the name would give the dead share. */
     AWAITING_DELETION,
-    /** A view that is as fresh as the denial of its guard, for the {@link GuardCheck}. */
-    CHECKING_GUARD,
     /** The view to hold its commit. */
     COMMITTED,
     DONE;
@@ -53,7 +51,6 @@ enum Stage {
                 || this == HELD_BACK
                 || this == AWAITING_CHANGE
                 || this == AWAITING_SHARE
-                || this == AWAITING_DELETION
-                || this == CHECKING_GUARD;
+                || this == AWAITING_DELETION;
     }
 }

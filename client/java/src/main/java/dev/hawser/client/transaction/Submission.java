@@ -16,7 +16,10 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,11 @@ final class Submission {
     final List<ShareKey> onlyRead = new ArrayList<>(0);
     final List<ShareKey> onlyWritten = new ArrayList<>(0);
 
-    final List<GuardCheck.NumberGuard> numberGuards = new ArrayList<>(0);
+    /** The conditions that its guards stand for. Any other guard means just what the leader checks. */
+    final Map<ShareKey, Predicate<byte[]>> conditions = new HashMap<>(0);
+
+    /** Whether it has a guard that is false if its reads are current. */
+    boolean hasFalseGuard;
 
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
     Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, long heardThrough) {
@@ -140,12 +147,10 @@ final class Submission {
                         .add(new ShareKey(touch.share, write.key()));
             }
         }
-        touch.writer.numberGuards().forEach((key, holdsIn) -> {
-            // A leader checks reads first, so a guard on a key that was read has been judged on a current copy.
-            if (!touch.writer.hasRead(key)) {
-                numberGuards.add(new GuardCheck.NumberGuard(new ShareKey(touch.share, key), holdsIn));
-            }
-        });
+        touch.writer
+                .conditions()
+                .forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
+        hasFalseGuard |= touch.writer.hasFalseGuard();
         for (Span read : part.reads()) {
             if (read instanceof Key key
                     && (part.writes().isEmpty() || touch.writer.writesTo(key).isEmpty())) {

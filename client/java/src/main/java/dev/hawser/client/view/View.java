@@ -141,11 +141,6 @@ public final class View implements RawSnapshot {
         return stamp.freshAt.isAfter(moment);
     }
 
-    /** Tells the same, and also takes the word of a probe that was sent at that very moment. */
-    public boolean isFreshAt(Moment moment) {
-        return !moment.isAfter(stamp.freshAt);
-    }
-
     @Override
     public boolean holds(String share) {
         return find(share) != null;

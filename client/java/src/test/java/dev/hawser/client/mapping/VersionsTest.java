@@ -192,10 +192,10 @@ class VersionsTest {
                 .update(failing, KEY, Update.set("berth", 1).onlyIf("berth", 0).onlyIf("port", "Riga"));
 
         assertThat(current.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
-        assertThat(current.hasRead(KEY)).isTrue();
-        assertThat(stale.hasRead(KEY))
+        assertThat(stale.conditions().values())
                 .as("a newer object makes it run again, and does not fail the guard")
-                .isTrue();
+                .singleElement()
+                .matches(condition -> condition.test(object));
         assertThat(failing.toPart(1).guards()).anyMatch(guard -> !guard.holdsFor(object));
     }
 
@@ -232,59 +232,6 @@ class VersionsTest {
         ObjectMapper.of(OldBill.class).update(bills, KEY, update);
 
         assertThat(bills.toPart(1).guards()).allMatch(guard -> guard.holdsFor(object));
-    }
-
-    /** Another program may have stored that record in another form since the snapshot. */
-    @Test
-    void aGuardOnANestedRecordThatTheCopyDoesNotShowReadsItsKey() {
-        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
-
-        ObjectMapper.of(Bill.class)
-                .update(bills, KEY, Update.set("weight", 2).onlyIf("last", new Charge("Hull", FIVE)));
-
-        assertThat(bills.hasRead(KEY)).isTrue();
-    }
-
-    @Test
-    void andSoDoesOneThatTheCopyShows() {
-        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
-
-        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("last", BILL.last()));
-
-        assertThat(bills.hasRead(KEY)).isTrue();
-    }
-
-    @Test
-    void andOneOnARecordOrAListOfRecordsThatWasRead() {
-        record Route(int weight, NewStop last, List<NewStop> stops) {}
-        ObjectMapper<Route> mapper = ObjectMapper.of(Route.class);
-        byte[] stored = mapper.encode(new Route(1, new NewStop("Oslo", 1), List.of(new NewStop("Hull", 2))));
-        Route read = mapper.decode(stored);
-
-        Map.of("last", read.last(), "stops", read.stops()).forEach((field, value) -> {
-            ShareWriter routes = shareWith(stored);
-            mapper.update(routes, KEY, Update.set("weight", 2).onlyIf(field, value));
-            assertThat(routes.hasRead(KEY)).as(field).isTrue();
-        });
-    }
-
-    @Test
-    void andOneOnAFloat() {
-        record Box(int weight, float tons) {}
-        ShareWriter boxes = shareWith(ObjectMapper.of(Box.class).encode(new Box(1, 7)));
-
-        ObjectMapper.of(Box.class).update(boxes, KEY, Update.set("weight", 2).onlyIf("tons", 12.3f));
-
-        assertThat(boxes.hasRead(KEY)).isTrue();
-    }
-
-    @Test
-    void andOneOnADecimal() {
-        ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
-
-        ObjectMapper.of(Bill.class).update(bills, KEY, Update.set("weight", 2).onlyIf("fee", new BigDecimal("7")));
-
-        assertThat(bills.hasRead(KEY)).isTrue();
     }
 
     /** Release 0.2.0 left that value there when it put the record. */

@@ -3,13 +3,16 @@ package dev.hawser.kernel.commit;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A final no for one attempt.
  *
  * @param share the share where it lost, or 0 if the reason concerns no key
+ * @param found what a failed guard met, if that is known. It only travels to the attempt's sender, and is never stored
  */
-public record Denial(Reason reason, int share, Key key) {
+public record Denial(
+        Reason reason, int share, Key key, @Nullable Found found) {
     /** Why an attempt was denied. */
     public enum Reason {
         /** Something that it read has been written since its snapshot. */
@@ -63,15 +66,35 @@ public record Denial(Reason reason, int share, Key key) {
 
     private static final Reason[] REASONS = Reason.values();
 
+    public Denial(Reason reason, int share, Key key) {
+        this(reason, share, key, null);
+    }
+
     public static Denial of(Reason reason) {
         return new Denial(reason, 0, Key.EMPTY);
     }
 
+    public Denial with(@Nullable Found other) {
+        return new Denial(reason, share, key, other);
+    }
+
+    /** Writes it without what was found, as it is logged, and told to other groups. */
     public void write(ByteWriter out) {
         key.write(out.writeEnum(reason).writeVarint(share));
     }
 
     public static Denial read(ByteReader in) {
         return new Denial(in.readEnum(REASONS), in.readInt(), Key.read(in));
+    }
+
+    /** Writes what a message for the attempt's sender has after the denial itself. */
+    public void writeFound(ByteWriter out) {
+        if (reason == Reason.GUARD_FAILED) {
+            Found.write(found, out);
+        }
+    }
+
+    public Denial readFound(ByteReader in) {
+        return reason == Reason.GUARD_FAILED ? with(Found.read(in)) : this;
     }
 }

@@ -101,11 +101,17 @@ public final class Fields {
 
     /** Tells whether the object has each of the expected values, an empty one standing for a field that is missing or null. */
     public static boolean matches(byte[] object, byte[] expected) {
+        return matches(object, expected, true);
+    }
+
+    static boolean matches(byte[] object, byte[] expected, boolean nullIsMissing) {
         var actual = FieldWalk.over(object);
         for (var field = FieldWalk.over(expected); field.present; field.advance()) {
             boolean same = actual.skipTo(field)
                     ? Arrays.equals(object, actual.valueStart, actual.end, expected, field.valueStart, field.end)
-                            || (!field.hasValue() && Arrays.equals(object, actual.valueStart, actual.end, NULL, 0, 1))
+                            || (nullIsMissing
+                                    && !field.hasValue()
+                                    && Arrays.equals(object, actual.valueStart, actual.end, NULL, 0, 1))
                     : !field.hasValue();
             if (!same) {
                 return false;

@@ -31,16 +31,24 @@ public sealed interface Guard {
         }
     }
 
-    /** The object is present, and {@link Fields#matches} the fields. */
-    record Matches(Key key, byte[] fields) implements Guard {
+    /**
+     * The object is present, and {@link Fields#matches} the fields.
+     *
+     * @param nullIsMissing whether a stored null passes for a missing field. A program may read the one as null, and the other as a default
+     */
+    record Matches(Key key, byte[] fields, boolean nullIsMissing) implements Guard {
+        public Matches(Key key, byte[] fields) {
+            this(key, fields, true);
+        }
+
         @Override
         public boolean holdsFor(byte @Nullable [] object) {
-            return object != null && Fields.matches(object, fields);
+            return object != null && Fields.matches(object, fields, nullIsMissing);
         }
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(2));
+            key.write(out.writeByte(nullIsMissing ? 2 : 4));
             out.writeBytes(fields);
         }
     }
@@ -65,7 +73,7 @@ public sealed interface Guard {
         Key key = Key.read(in);
         return switch (kind) {
             case 1 -> new Presence(key, in.readBoolean());
-            case 2 -> new Matches(key, in.readBytes());
+            case 2, 4 -> new Matches(key, in.readBytes(), kind == 2);
             case 3 -> new Between(key, in.readSigned(), in.readSigned());
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };

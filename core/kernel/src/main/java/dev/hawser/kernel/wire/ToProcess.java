@@ -189,6 +189,7 @@ public sealed interface ToProcess extends Message {
         public void write(ByteWriter out) {
             id.write(out.writeByte(9));
             denial.write(out.writeVarint(attempt).writeVarint(rank));
+            denial.writeFound(out);
         }
     }
 
@@ -421,7 +422,12 @@ public sealed interface ToProcess extends Message {
             case 62 -> new HoldBack();
             case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
             case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
-            case 9 -> new Denied(TxId.read(in), in.readInt(), in.readVarint(), Denial.read(in));
+            case 9 ->
+                new Denied(
+                        TxId.read(in),
+                        in.readInt(),
+                        in.readVarint(),
+                        Denial.read(in).readFound(in));
             case 10 -> new Refused(TxId.read(in), in.readInt(), Problem.read(in));
             case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint(), in.readVarint());
             case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint(), in.readInt());

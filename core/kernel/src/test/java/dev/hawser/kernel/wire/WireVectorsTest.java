@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Fingerprints;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -130,6 +131,7 @@ class WireVectorsTest {
         List<Guard> guards = List.of(
                 new Guard.Presence(KEY, true),
                 new Guard.Matches(KEY, OBJECT),
+                new Guard.Matches(KEY, OBJECT, false),
                 new Guard.Between(KEY, Long.MIN_VALUE, 4));
         List<Write> writes = new ArrayList<>(changes());
         writes.add(new Write.PatchIfPresent(KEY, OBJECT));
@@ -181,6 +183,10 @@ class WireVectorsTest {
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));
         messages.put("committed", new ToProcess.Committed(ID, 2, TIME));
         messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));
+        var guard = new Denial(Denial.Reason.GUARD_FAILED, 7, KEY);
+        messages.put("deniedGuard", new ToProcess.Denied(ID, 2, 900, guard));
+        messages.put("deniedGuardOnNothing", new ToProcess.Denied(ID, 2, 900, guard.with(new Found(null))));
+        messages.put("deniedGuardOnObject", new ToProcess.Denied(ID, 2, 900, guard.with(new Found(OBJECT))));
         messages.put("refused", new ToProcess.Refused(ID, 2, PROBLEM));
         messages.put("turnGranted", new ToProcess.TurnGranted(ID, 2, Long.MAX_VALUE, 1_000_000));
         messages.put("resolved", new ToProcess.Resolved(3, ToProcess.Resolution.EXPIRED, 0, 0));

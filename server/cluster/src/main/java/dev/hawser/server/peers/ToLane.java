@@ -17,6 +17,9 @@ public sealed interface ToLane extends Message {
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(1));
             vote.write(out.writeVarint(group));
+            if (vote instanceof Vote.No no) {
+                no.denial().writeFound(out);
+            }
         }
     }
 
@@ -169,7 +172,7 @@ public sealed interface ToLane extends Message {
     static ToLane read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.read(in));
+            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.readWithFound(in));
             case 2 ->
                 new Fenced(
                         Question.read(in),

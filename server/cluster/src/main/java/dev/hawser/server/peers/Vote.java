@@ -44,6 +44,12 @@ public sealed interface Vote {
         }
     }
 
+    /** Reads a vote for a gateway, which alone is told what a failed guard has met. */
+    static Vote readWithFound(ByteReader in) {
+        Vote vote = read(in);
+        return vote instanceof No no ? new No(no.denial().readFound(in)) : vote;
+    }
+
     static Vote read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {

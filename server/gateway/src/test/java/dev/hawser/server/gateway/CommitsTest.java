@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Denial.Reason;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -59,6 +60,18 @@ class CommitsTest {
         assertThat(process.take(Committed.class)).isEmpty();
         scene.second.vote(attempt, new Vote.Yes(Scene.START + 5));
         assertThat(process.takeOne(Committed.class).time()).isEqualTo(Scene.START + 9);
+    }
+
+    @Test
+    void theObjectBehindADeniedGuardGoesOnlyToASessionThatHoldsItsShare() {
+        var denial = new Denial(Denial.Reason.GUARD_FAILED, yard.id(), Key.of("k"), new Found(new byte[0]));
+        scene.first.vote(scene.submit(process, yard), new Vote.No(denial));
+        assertThat(process.takeOne(Denied.class).denial()).isEqualTo(denial);
+
+        Attempt attempt = scene.submit(process, yard);
+        process.say(new ToGateway.Close(yard.id()));
+        scene.first.vote(attempt, new Vote.No(denial));
+        assertThat(process.takeOne(Denied.class).denial()).isEqualTo(denial.with(null));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -161,7 +162,9 @@ public final class Validator {
                     return obstacle;
                 }
             } else if (!guard.holdsFor(share.objectAt(guard.key()))) {
-                return Obstacle.lasting(Denial.Reason.GUARD_FAILED, part.share(), guard.key());
+                // It is taken now, since only at this moment are the attempt's reads known to be current too.
+                Found found = Found.ifSendable(share.objectAt(guard.key()));
+                return new Obstacle(new Denial(Denial.Reason.GUARD_FAILED, part.share(), guard.key(), found), false);
             }
         }
         Set<Key> addedTo = new TreeSet<>();

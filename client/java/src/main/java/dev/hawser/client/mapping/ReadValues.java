@@ -1,0 +1,58 @@
+package dev.hawser.client.mapping;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares decoded values by their contents. Their encodings would not do, as a record that was read keeps its stored form. Nor would
+ * {@code equals}, which tells equal arrays apart, and which a record may define by its id alone.
+ */
+final class ReadValues {
+    private static final ClassValue<Optional<Shape>> SHAPES = new ClassValue<>() {
+        @Override
+        protected Optional<Shape> computeValue(Class<?> type) {
+            return Optional.ofNullable(Shape.of(type));
+        }
+    };
+
+    private ReadValues() {}
+
+    static boolean same(@Nullable Object left, @Nullable Object right) {
+        if (left instanceof Optional<?> one && right instanceof Optional<?> other) {
+            return same(one.orElse(null), other.orElse(null));
+        } else if (left instanceof List<?> one && right instanceof List<?> other) {
+            return one.size() == other.size()
+                    && IntStream.range(0, one.size()).allMatch(i -> same(one.get(i), other.get(i)));
+        } else if (left instanceof Set<?> one && right instanceof Set<?> other) {
+            return one.size() == other.size() && hasAll(one, other) && hasAll(other, one);
+        } else if (left instanceof Map<?, ?> one && right instanceof Map<?, ?> other) {
+            return same(one.entrySet(), other.entrySet());
+        } else if (left instanceof Map.Entry<?, ?> one && right instanceof Map.Entry<?, ?> other) {
+            return same(one.getKey(), other.getKey()) && same(one.getValue(), other.getValue());
+        }
+        Shape shape = left == null || left instanceof StoredRef
+                ? null
+                : SHAPES.get(left.getClass()).orElse(null);
+        if (left == null || right == null || shape == null) {
+            return Objects.deepEquals(left, right);
+        }
+        return shape.type().isInstance(right)
+                && shape.properties().stream().allMatch(property -> same(property.in(left), property.in(right)));
+    }
+
+    /** Only an element that {@code equals} does not find is searched for. */
+    private static boolean hasAll(Collection<?> elements, Collection<?> sought) {
+        Map<@Nullable Object, @Nullable Object> byEquals = new HashMap<>();
+        elements.forEach(element -> byEquals.put(element, element));
+        return sought.stream()
+                .allMatch(one -> (byEquals.containsKey(one) && same(byEquals.get(one), one))
+                        || elements.stream().anyMatch(other -> same(other, one)));
+    }
+}

@@ -1,0 +1,29 @@
+import { NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
+import type { Key } from '../kernel/keys.js';
+import type { ShareWriter } from '../transaction/share-writer.js';
+import { encodePatch, matchesAsRead, withoutPlainValue } from '../values/objects.js';
+
+/**
+ * Adds the condition of an update: the object is a record, and the program reads the guarded values in its fields.
+ *
+ * A leader knows no types, and can only compare bytes. So it is given a stored form on which the condition has been found true here. If it
+ * has another, its denial carries the object, and the condition judges that.
+ */
+export function guardUpdate(writer: ShareWriter, key: Key, onlyIf: object): void {
+  const ownForm = encodePatch(onlyIf, withoutPlainValue());
+  const holdsFor = (object: Uint8Array | undefined): object is Uint8Array =>
+    object !== undefined && matchesAsRead(object, ownForm);
+  if (!writer.leavesGuardToLeader(key)) {
+    if (!holdsFor(writer.get(key))) writer.failGuard(key);
+    return;
+  }
+  const likely = writer.likelyAtLeader(key);
+  writer.conditions.set(key, holdsFor);
+  writer.guard({ kind: 'matches', key, fields: holdsFor(likely) ? formIn(likely, ownForm) : ownForm });
+}
+
+/** Returns the fields that the guard names, as the object stores them. */
+function formIn(object: Uint8Array, guard: Uint8Array): Uint8Array {
+  const stored = readFields(object);
+  return writeFields(new Map([...readFields(guard).keys()].map((name) => [name, stored.get(name) ?? NO_BYTES])));
+}
