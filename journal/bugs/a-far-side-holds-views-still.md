@@ -1,6 +1,6 @@
 # Writers on a far server hold still the views that have its group beside another
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** a tester of [the rules for views in a partition](views-against-real-time.md).
 
@@ -9,10 +9,8 @@ Reports: none. Harm: broken promise. State: open.
 **Cause.** The far server's gateway has no majority of the stores in time, so it goes on with a side, and its group warns of that. No view may move with groups of two sides. But the group still answers, so it does not count as lost. A gateway that hears both sides of a real split, and cannot pass messages between them, does the same.
 It is a cost of keeping views in the order of real time. It cannot happen where every group has a replica on every store.
 
-**Fix.** None has been tried. A gateway could call the shares of one side unavailable once a warning has lasted for some seconds, so that processes set them aside.
+**Fix.** [Sides are gone](../order-without-clocks.md). The far gateway waits for its majority, and no view is held still.
 
-**Cost.** None.
+**Cost.** Each commit through the far server takes two of its long round trips.
 
-**Test.** `FarGroupTest.alsoWhileAProcessWritesThroughThatStore` is expected to fail. The story before it has no such writer, and passes.
-
-**For users.** If the servers that hold most of a group's replicas are a second or more away from most stores, and programs write through them, a view that has a share of that group and one of another stands still until the delay ends, and calls through it return only at their deadline, and so it is at a gateway that hears both sides of a split but cannot pass messages between them.
+**Test.** `FarGroupTest.alsoWhileAProcessWritesThroughThatStore` failed before the fix.

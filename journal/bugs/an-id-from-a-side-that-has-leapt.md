@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** While a store is down, a mistyped id, or one from the future of a restored cluster, resolves as *unknown*.
 
-**Test.** `ClockOfAReturningSideTest.anIdFromASideThatHasLeaptIsUnknownOnTheOtherUntilTheSplitEnds`, which failed before the fix.
+**Test.** `HalfOfTheStoresTest.anIdFromASideThatHasLeaptIsUnknownOnTheOtherUntilTheSplitEnds`, which failed before the fix.
 
 **Review.** A tester reran both cases on real processes, once each: the id was unknown in the split and committed after it. In a restored cluster, 420 resolves through a store and a pure gateway, while the split ended in one direction, the other, or both, gave only unknown or committed. With every store up, an id from the future was still expired. Nothing was found.

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+The guess that is told below has since been [removed](../order-without-clocks.md). Half of the stores now commit nothing, which `HalfOfTheStoresTest` demands.
+
 **Found by** a tester of [the fix for views in a partition](views-against-real-time.md).
 
 **How it showed.** Six stores had sound clocks, and a group on either half. One half restarted in a split, and was then 7 s behind, so later commits got earlier times.

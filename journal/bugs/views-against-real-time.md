@@ -1,6 +1,8 @@
 # Views show a later commit without an earlier one that had returned
 
-Reports: K10 P6. Harm: wrong answer. State: partly fixed.
+Reports: K10 P6. Harm: wrong answer. State: fixed.
+
+The first fix, told below, let a gateway without a majority go on with a *side*, and left the order between sides to the clocks. [The second](../order-without-clocks.md) removed sides, and with them the classes, models and stories that this page names for them.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
 
@@ -20,7 +22,7 @@ A store that cannot reach all servers takes part after a second, but counts towa
 *Without a majority,* a lane goes on after a second with its **side**, the groups that it reaches (`Side`). Each must give its latest time for a round and pass the time that the round tells, so the order holds among all commits in those groups.
 A write is neither sent nor confirmed on a round that has left out one of its own groups. A group is left out only for the sake of one that has a majority among the stores that answer. So where every group has a replica on every store, the lane waits, and no order rests on clocks.
 
-**Views** across a cut keep three rules (`HealedCuts`), which [sides.pml](../../verify/model/sides.pml) checks with any times and any delays. It fails with each of five planted faults.
+**Views** across a cut keep three rules (`HealedCuts`), which `sides.pml` checks with any times and any delays. It fails with each of five planted faults.
 
 1. A lane names its side to the leaders in it, and goes on only once their answers to the hubs have passed that on for a second. A view stands still while one of its groups names a side that lacks another of them. So groups that outlive most stores keep their views.
 2. An answer without such a warning is trusted for 0.8 s from its question, and a view holds only commits that were logged while all its groups were trusted. Late answers make a view later, but do not stop it.
@@ -54,7 +56,7 @@ The call uses only a healthy share and cannot wait for the group that is left ou
 3. The answers also say with which groups something has been shared in the last 3.5 s. A lane that leaves out one of those holds its verdicts until that time is up, and goes only by answers that were asked for after the call had its outcome. A call that only reads also needs a round with all its groups.
 
 A view then holds a commit that began after the reader returned only on an answer that was given after those 2.5 s. So that commit has the later time, or the floor takes the view past both.
-[floors.pml](../../verify/model/floors.pml) checks that with any times and delays, and fails with each of five planted faults. It leaves out parking and moves.
+`floors.pml` checks that with any times and delays, and fails with each of five planted faults. It leaves out parking and moves.
 
 A first attempt had the leader name a side instead. Views then stood still until a fresh round whenever a leader was new or a lost group returned, and six stories of `BackToNormalTest`, `HandOverTest` and `LostGroupTest` failed their limits by 0.1 to 0.25 s.
 A floor is a time that healthy views have passed already, so it needs no round, and those stories pass as they are.
@@ -136,5 +138,3 @@ Each half resolved 100 of 100 commits of its own group, and said *unknown* for 1
 
 Both builds have one stall. When the only replica of a group was a second late each way, a view of that group and a healthy one stood still for as long as that lasted, over 50 s, and the slow share was not set aside. Calls on the healthy share through that view committed, but returned only at their deadline. That has [a page of its own](a-far-side-holds-views-still.md).
 A gateway that is overloaded by requests, and a move of the later commit's share during the split, were not run.
-
-**For users.** While half of the stores or more are out of reach, we choose to keep healthy shares writable rather than stop them, so commits on different sides are ordered by the servers' clocks: if those drift apart or leap, or a restarted side misjudges how far time has gone, a later commit can get the earlier time and a side that is behind refuses the processes that saw the other's time until it has caught up, though no view shows the later commit without the earlier.

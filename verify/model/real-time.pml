@@ -26,7 +26,6 @@
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 #if defined(GIVE_UP_ON_STORES)
-/* This is no planted fault, but the case that remains: a gateway that reaches too few goes on with those. */
 #define ENOUGH(answers) (answers > 0)
 #elif defined(HALF_IS_ENOUGH)
 #define ENOUGH(answers) (2 * answers >= STORES)

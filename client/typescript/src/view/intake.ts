@@ -6,11 +6,6 @@ import type { Views } from './views.js';
 
 /** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
 const MAIN_ONLY_MICROS = 30_000_000;
-/**
- * A process may reach both sides of a cut between servers, whose commit times may be against real time once it has lasted 0.9 s.
- * While the view is younger than this, the main gateway has heard all its groups too lately for that.
- */
-const FRESH_MS = 750;
 
 /** All of one share's entries from some time up to `through`, which the share has closed. */
 export type Run = Incoming<'excerpt'>['runs'][number];
@@ -131,7 +126,7 @@ export class Intake {
 
   #advance(): void {
     if (this.#ahead.size === 0 || this.#isInMainFrame) return;
-    const shares = this.takesEntriesAhead && this.views.receivedAgeMs <= FRESH_MS ? this.openShares : [];
+    const shares = this.takesEntriesAhead ? this.openShares : [];
     const view = Math.min(...shares.map((share) => this.#knownThrough(share)));
     if (shares.length > 0 && view > this.received) this.#applyAhead(shares, view);
     for (const [share, runs] of this.#ahead) {

@@ -174,11 +174,6 @@ export class Views {
     if (!this.isHeldBack && !this.#wouldLoseAllShares) this.#publish();
   }
 
-  /** The age of the received view, which may not be published yet. */
-  get receivedAgeMs(): number {
-    return this.#freshAt.elapsedMs();
-  }
-
   /** The last shares are set aside only to make way for an open, which may yet fail. */
   get #wouldLoseAllShares(): boolean {
     if (this.#unavailable.size === 0 || this.latest.copies.size === 0) return false;

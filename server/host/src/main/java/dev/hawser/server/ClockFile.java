@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * elect a leader, and those may have been down for long before it.
  *
  * <p>The file has two slots in sectors of their own, which are written in turn, so a loss of power tears one at most.
- * Each has a time (8 bytes), its origin (8) and their checksum (4).
+ * Each has a time (8 bytes), 8 bytes that are not used, and the checksum of both (4).
  */
 final class ClockFile {
     /** How often the time is saved, and so how far back it can go. */
@@ -33,39 +33,30 @@ final class ClockFile {
     private int nextSlot;
     private boolean named;
 
-    /**
-     * What one slot holds.
-     *
-     * @param originMicros the time of day less the cluster time. It gives a guess at the cluster time of any later moment
-     */
-    record Reading(long time, long originMicros) {
-        static final Reading NONE = new Reading(0, 0);
-    }
-
     ClockFile(Disk disk, Loop diskLoop) {
         this.disk = disk;
         this.diskLoop = diskLoop;
     }
 
-    /** Returns the latest time that was saved, or {@link Reading#NONE}. It blocks. */
-    Reading load() throws IOException {
+    /** Returns the latest time that was saved, or 0. It blocks. */
+    long load() throws IOException {
         if (!disk.list().contains(NAME)) {
-            return Reading.NONE;
+            return 0;
         }
         try (Disk.File file = disk.open(NAME)) {
-            Reading first = read(file, 0);
-            Reading second = read(file, SECOND_SLOT);
-            nextSlot = first.time > second.time ? SECOND_SLOT : 0;
-            return first.time > second.time ? first : second;
+            long first = read(file, 0);
+            long second = read(file, SECOND_SLOT);
+            nextSlot = first > second ? SECOND_SLOT : 0;
+            return Math.max(first, second);
         }
     }
 
     /** Starts saving the time, unless the disk is still busy with the last. The task runs on the disk's loop if it has been saved. */
-    void save(Reading reading, Runnable onSaved) {
+    void save(long time, Runnable onSaved) {
         if (saving.compareAndSet(false, true)) {
             diskLoop.execute(() -> {
                 try {
-                    write(reading);
+                    write(time);
                     failure = null;
                     saving.set(false);
                     onSaved.run();
@@ -86,15 +77,10 @@ final class ClockFile {
         return failure;
     }
 
-    private void write(Reading reading) throws IOException {
+    private void write(long time) throws IOException {
         try (Disk.File file = disk.open(NAME)) {
-            file.write(
-                    nextSlot,
-                    ByteBuffer.allocate(SLOT_BYTES)
-                            .putLong(reading.time)
-                            .putLong(reading.originMicros)
-                            .putInt(checksum(reading))
-                            .flip());
+            ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES).putLong(0, time);
+            file.write(nextSlot, bytes.putInt(2 * Long.BYTES, checksum(bytes)));
             file.sync();
         }
         nextSlot = SECOND_SLOT - nextSlot;
@@ -104,22 +90,18 @@ final class ClockFile {
         }
     }
 
-    private static Reading read(Disk.File file, int slot) throws IOException {
+    private static long read(Disk.File file, int slot) throws IOException {
         if (file.size() < slot + SLOT_BYTES) {
-            return Reading.NONE;
+            return 0;
         }
         ByteBuffer bytes = ByteBuffer.allocate(SLOT_BYTES);
         file.read(slot, bytes);
-        var reading = new Reading(bytes.getLong(0), bytes.getLong(Long.BYTES));
-        return bytes.getInt(2 * Long.BYTES) == checksum(reading) ? reading : Reading.NONE;
+        return bytes.getInt(2 * Long.BYTES) == checksum(bytes) ? bytes.getLong(0) : 0;
     }
 
-    private static int checksum(Reading reading) {
+    private static int checksum(ByteBuffer slot) {
         var crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(2 * Long.BYTES)
-                .putLong(reading.time)
-                .putLong(reading.originMicros)
-                .array());
+        crc.update(slot.array(), 0, 2 * Long.BYTES);
         return (int) crc.getValue();
     }
 }

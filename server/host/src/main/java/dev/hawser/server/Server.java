@@ -26,6 +26,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
@@ -78,6 +79,7 @@ public final class Server {
     private final Control control;
     private final ClusterClock clock;
     private final Timekeeper timekeeper;
+    private final StoreChanges storeChanges;
     private final Courier courier;
     private final Paths paths;
     private final Heartbeats heartbeats;
@@ -100,6 +102,7 @@ public final class Server {
     private volatile @Nullable String logFailure;
     private volatile boolean diskHangs;
     private volatile boolean ready;
+    private volatile String timeProblem = "";
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
@@ -114,8 +117,8 @@ public final class Server {
         Loop chores = world.loop(CHORES_LOOP);
         clock = new ClusterClock(loop::nowMicros);
         var clockFile = new ClockFile(world.disk(), diskChores);
-        ClockFile.Reading savedTime = clockFile.load();
-        clock.witness(savedTime.time());
+        long savedTime = clockFile.load();
+        clock.witness(savedTime);
         paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
         courier = new Courier(paths, loop, clock);
 
@@ -136,6 +139,7 @@ public final class Server {
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         catalog = new ServerCatalog(control, clock, new Admin(control, chores, survey), deletions);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
+        storeChanges = new StoreChanges(control, courier);
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
             heap.noteDirectory(directory.shares().heapBytes());
@@ -257,6 +261,11 @@ public final class Server {
         return ready && !shutdown.hasBegun();
     }
 
+    /** Returns why the server is not ready, if that is for want of other stores, or else the empty string. Any thread may ask. */
+    public String timeProblem() {
+        return timeProblem;
+    }
+
     /** Gathers a report from the server's loops, and completes on one of them. Any thread may call it. */
     public CompletableFuture<ServerReport> report() {
         return CompletableFuture.supplyAsync(this::askForReports, loop).thenCompose(Function.identity());
@@ -289,7 +298,8 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
-                timekeeper);
+                timekeeper,
+                storeChanges);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         control.copy().onSaved(directory -> reconcile());
         if (saved != null) {
@@ -311,9 +321,10 @@ public final class Server {
             shutdown.drainGateway();
         }
         witnesses.tick();
-        timekeeper.tick();
         reconcile();
         if (replicas != null) {
+            timekeeper.tick();
+            storeChanges.tick(replicas.leadsDirectory());
             keepingUp.tick(replicas.statuses());
         }
         if (gateway != null) {
@@ -322,13 +333,21 @@ public final class Server {
         Directory directory = control.copy().latest();
         watchDisk();
         watchHeap();
+        timeProblem = findTimeProblem();
         ready = control.copy().fork() == null
                 && isDiskWorking()
                 && directory != null
                 && membership.isMember()
-                && (replicas == null || timekeeper.takesPart())
+                && timeProblem.isEmpty()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
                 && (gateway == null || gateway.isReady());
+    }
+
+    private String findTimeProblem() {
+        if (timekeeper.isMissed()) {
+            return "this store has yet to learn the time, from all groups or from enough of the other stores";
+        }
+        return gateway != null && gateway.lacksMajority() ? TimeRounds.NO_MAJORITY.text() : "";
     }
 
     private void reconcile() {
@@ -431,6 +450,7 @@ public final class Server {
                 : gateway.report().thenApply(Optional::of);
         Placer.Report placement = placer.report();
         String memoryShortage = replicaLimit.shortage();
+        boolean keepsTime = !timekeeper.isMissed();
         Problem fork = control.copy().fork();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(
@@ -442,6 +462,8 @@ public final class Server {
                                 fork == null ? null : fork.text(),
                                 diskFailure(),
                                 diskHangs,
+                                keepsTime,
+                                gateway != null && gateway.lacksMajority(),
                                 memoryShortage,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),

@@ -16,6 +16,7 @@ import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
@@ -39,7 +40,6 @@ final class ServerCatalog implements Catalog {
     private final ShareFinder finder;
     private final Deletions deletions;
     private volatile List<Integer> servers;
-    private volatile List<Integer> stores = List.of();
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
@@ -56,10 +56,6 @@ final class ServerCatalog implements Catalog {
     /** Takes each new version of the directory. */
     void learn(Layout layout) {
         servers = layout.members().stream().map(ServerEntry::id).toList();
-        stores = layout.members().stream()
-                .filter(server -> server.member().store())
-                .map(ServerEntry::id)
-                .toList();
         serving = layout.members().stream()
                 .filter(server -> server.member().gateway() && server.standing() == ServerEntry.Standing.ACTIVE)
                 .map(ServerEntry::member)
@@ -98,8 +94,9 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public List<Integer> stores() {
-        return stores;
+    public StoreSet storeSet() {
+        Directory directory = control.copy().latest();
+        return directory == null ? StoreSet.UNNAMED : directory.layout().storeSet();
     }
 
     @Override

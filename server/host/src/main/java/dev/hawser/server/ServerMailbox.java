@@ -22,7 +22,8 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
-        Timekeeper timekeeper)
+        Timekeeper timekeeper,
+        StoreChanges storeChanges)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -33,16 +34,16 @@ record ServerMailbox(
             timekeeper.onAskTimeVia(ask);
         } else if (message instanceof ToServer.PassTimeKept pass) {
             timekeeper.passBack(pass);
-        } else if (message instanceof ToServer.LackingMajority) {
-            timekeeper.onWarning();
-        } else if (message instanceof ToServer.AskClock ask) {
-            timekeeper.onAskClock(from, ask);
-        } else if (message instanceof ToServer.ClockShown shown) {
-            timekeeper.onClockShown(from, shown);
+        } else if (message instanceof ToServer.HighestTime highest) {
+            timekeeper.take(highest);
+            storeChanges.take(highest);
+        } else if (message instanceof ToServer.AskShowTime ask) {
+            timekeeper.onAskShowTime(from, ask);
+        } else if (message instanceof ToServer.TimeShown shown) {
+            timekeeper.onTimeShown(from, shown);
         } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from, leading.group())) {
-                paths.onLeading(
-                        leading.group(), from, leading.term(), leading.settled(), leading.last(), leading.voters());
+                paths.onLeading(leading.group(), from, leading.term(), leading.settled());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);
             }

@@ -35,12 +35,6 @@ public final class Intake {
     /** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
     private static final int MAIN_ONLY_TICKS = 120;
 
-    /**
-     * A process may reach both sides of a cut between servers, whose commit times may be against real time once it has lasted 0.9 s.
-     * While the view is younger than this, the main gateway has heard all its groups too lately for that.
-     */
-    private static final int FRESH_TICKS = 3;
-
     private final Views views;
     private final Connection connection;
     private final BooleanSupplier isOpening;
@@ -178,7 +172,7 @@ public final class Intake {
         if (ahead.isEmpty() || inMainFrame) {
             return;
         }
-        List<Integer> shares = takesEntriesAhead() && isFresh() ? openShares() : List.of();
+        List<Integer> shares = takesEntriesAhead() ? openShares() : List.of();
         long view = shares.stream().mapToLong(this::knownThrough).min().orElse(0);
         if (view > received()) {
             for (int share : shares) {
@@ -193,10 +187,6 @@ public final class Intake {
             }
         }
         ahead.values().removeIf(Deque::isEmpty);
-    }
-
-    private boolean isFresh() {
-        return views.receivedAgeMicros() <= FRESH_TICKS * connection.tuning().tickMicros();
     }
 
     private boolean isAhead() {

@@ -316,11 +316,6 @@ public final class Views {
         return receivedTime;
     }
 
-    /** Returns the age of the received view, which may not be published yet. */
-    long receivedAgeMicros() {
-        return freshAt.microsUntil(Moment.now(loop));
-    }
-
     /** Returns the ids of the shares that frames carry, or none if any of them is not at the received view. */
     List<Integer> idsIfAllAreCurrent() {
         Map<Integer, LiveShare> carried = sharesExcept(share -> share.standing == Standing.ASIDE);

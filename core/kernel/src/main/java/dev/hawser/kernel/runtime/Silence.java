@@ -73,11 +73,6 @@ public record Silence(long tickMicros, long probeMicros) {
         return 8 * tickMicros;
     }
 
-    /** Returns how long views may rely on a group's word that no lane leaves others out. A lane warns for {@link #redialMicros} first. */
-    public long trustMicros() {
-        return 8 * tickMicros;
-    }
-
     public long redialMicros() {
         return 10 * tickMicros;
     }
@@ -89,11 +84,6 @@ public record Silence(long tickMicros, long probeMicros) {
     /** An ordinary failover is over by then, so until then requests wait rather than fail. */
     public long unreachableMicros() {
         return 20 * tickMicros;
-    }
-
-    /** Returns how long after a commit on several groups their leaders name it as a floor for views. One that hangs is parked before. */
-    public long floorMicros() {
-        return 25 * tickMicros;
     }
 
     /** Returns how long a request is pursued, or a greeting awaited, before it fails. Several failovers fit into that. */

@@ -52,9 +52,6 @@ public interface Catalog extends Roster {
     @Nullable
     Problem fork();
 
-    /** Returns the ids of the servers that are stores. */
-    List<Integer> stores();
-
     /** Returns the addresses of the gateways that processes should use. */
     List<String> gateways();
 

@@ -258,6 +258,11 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             int count = state.layout().groupCount();
             Refusal.unless(groups >= count, "the cluster has %d groups, and groups cannot be removed", count);
+            StoreSet stores = state.layout().storeSet();
+            // The logs of folder format 5 have growth without a set of stores.
+            if (groups > count && stores.version() > 0 && stores.members().isEmpty()) {
+                throw new Refusal(Problem.Code.UNAVAILABLE, "the stores have yet to take over the time of group 1");
+            }
             long era = state.directory().history().bookmark().era();
             return state.with(state.layout().growTo(groups, state.fencedThrough(), era));
         }
@@ -265,6 +270,41 @@ public sealed interface Command extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(6).writeVarint(groups);
+        }
+    }
+
+    /** Begins to change the set of stores, unless things have changed since that was planned in this version of it. */
+    record ChangeStores(int version, List<Integer> stores) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Layout layout = state.layout();
+            StoreSet set = layout.storeSet();
+            boolean possible = set.version() == version
+                    && !set.isChanging()
+                    && stores.stream().noneMatch(layout::isRemoved)
+                    && (!stores.isEmpty() || layout.groupCount() == 1);
+            return possible ? state.with(layout.with(set.changingTo(stores))) : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(80).writeVarint(version).writeInts(stores);
+        }
+    }
+
+    /** Ends that change, as so many groups have logged its version, with this highest time. It lapses if a group has been added since. */
+    record SettleStores(int version, int groups, long time) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Layout layout = state.layout();
+            return layout.storeSet().version() == version && layout.groupCount() == groups
+                    ? state.with(layout.with(layout.storeSet().settledAt(time)))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(81).writeVarint(version).writeVarint(groups).writeVarint(time);
         }
     }
 
@@ -602,6 +642,8 @@ public sealed interface Command extends Message {
             case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
             case 53 -> new StartFirst(in.readInt(), in.readInt());
             case 58 -> new RecallFences(in.readVarint(), in.readInt());
+            case 80 -> new ChangeStores(in.readInt(), in.readList(ByteReader::readInt));
+            case 81 -> new SettleStores(in.readInt(), in.readInt(), in.readVarint());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);

@@ -95,6 +95,7 @@ public record Directory(
         provenance.write(out);
         layout.write(out);
         shares.write(out, knownRevision);
+        layout.storeSet().write(out);
         return out.toSlice();
     }
 
@@ -114,6 +115,8 @@ public record Directory(
         Provenance provenance = Provenance.read(in);
         Layout layout = Layout.read(in);
         Shares shares = known.read(in);
+        // The directories of folder format 5 end here.
+        layout = in.hasMore() ? layout.with(StoreSet.read(in)) : layout;
         in.expectEnd();
         return shares == null ? null : new Directory(cluster, secret, placement, history, provenance, layout, shares);
     }

@@ -21,9 +21,6 @@ public interface Meters {
 
     void count(Access access);
 
-    /** Hears that a gateway has gone on without a majority of the stores, so that the order of some commits rests on clocks. */
-    default void noteRoundWithoutMajority() {}
-
     /** What is timed. */
     enum Timing {
         /** One fsync of the write-ahead log. */

@@ -68,7 +68,7 @@ public final class Paths implements Mesh {
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
      * @param last the group has logged this time, so whatever it validates from now on gets a later one
      */
-    public record Leader(int server, int term, long settled, long last, List<Integer> voters, long heardAtMicros) {}
+    public record Leader(int server, int term, long settled, long heardAtMicros) {}
 
     /** Two servers that are both up, and of which one has not heard the other for seconds. The lower id is first. */
     public record Cut(int one, int other) {}
@@ -188,13 +188,13 @@ public final class Paths implements Mesh {
     }
 
     /** Takes a leader's announcement. Once a leader has fallen silent any other is believed, whatever its term. */
-    public void onLeading(int group, int server, int term, long settled, long last, List<Integer> voters) {
+    public void onLeading(int group, int server, int term, long settled) {
         long now = monotonicMicros.getAsLong();
         Leader known = leaderOf(group);
         if (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros()) {
             return;
         }
-        group(group).leader = new Leader(server, term, settled, last, voters, now);
+        group(group).leader = new Leader(server, term, settled, now);
         if (known == null || known.term() != term || known.server() != server) {
             leaderListeners.forEach(listener -> listener.accept(group));
         }

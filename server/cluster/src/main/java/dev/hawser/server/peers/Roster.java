@@ -1,6 +1,7 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.StoreSet;
 import java.util.List;
 
 /** What stores need to know of the cluster. It is this server's latest knowledge, and any thread may ask. */
@@ -10,6 +11,9 @@ public interface Roster {
 
     /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
     int groupCount();
+
+    /** Returns the stores that answer time rounds. */
+    StoreSet storeSet();
 
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);

@@ -8,7 +8,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
@@ -70,25 +69,11 @@ public sealed interface ToHub extends Message {
         }
     }
 
-    /**
-     * Answers {@code AskLatest}.
-     *
-     * @param floor null if it is not known yet. Views then put no trust in the answer
-     * @param holdTicks for each group from the first on, how long a lane that leaves it out must hold its verdicts, as the two have lately
-     *     shared a commit or a move. The list may end early if the rest are 0
-     */
-    record Latest(
-            int group,
-            long round,
-            long time,
-            SideNews side,
-            @Nullable Floor floor,
-            List<Integer> holdTicks) implements ToHub {
+    /** Answers {@code AskLatest}. */
+    record Latest(int group, long round, long time) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            side.write(out.writeByte(3).writeVarint(group).writeVarint(round).writeVarint(time));
-            Floor.write(floor, out);
-            out.writeInts(holdTicks);
+            out.writeByte(3).writeVarint(group).writeVarint(round).writeVarint(time);
         }
     }
 
@@ -136,12 +121,10 @@ public sealed interface ToHub extends Message {
     }
 
     /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision. */
-    record Reached(
-            int group, long round, SideNews side, @Nullable Floor floor) implements ToHub {
+    record Reached(int group, long round) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            side.write(out.writeByte(5).writeVarint(group).writeVarint(round));
-            Floor.write(floor, out);
+            out.writeByte(5).writeVarint(group).writeVarint(round);
         }
     }
 
@@ -185,14 +168,7 @@ public sealed interface ToHub extends Message {
                         in.readLong());
             case 2 ->
                 new FeedStart(in.readInt(), in.readVarint(), ClosedTimes.read(in), in.readLong(), Bookmark.read(in));
-            case 3 ->
-                new Latest(
-                        in.readInt(),
-                        in.readVarint(),
-                        in.readVarint(),
-                        SideNews.read(in),
-                        Floor.read(in),
-                        in.readList(ByteReader::readInt));
+            case 3 -> new Latest(in.readInt(), in.readVarint(), in.readVarint());
             case 4 ->
                 new CopyChunk(
                         in.readInt(),
@@ -203,7 +179,7 @@ public sealed interface ToHub extends Message {
                         in.readVarint(),
                         Key.read(in),
                         in.readSlice());
-            case 5 -> new Reached(in.readInt(), in.readVarint(), SideNews.read(in), Floor.read(in));
+            case 5 -> new Reached(in.readInt(), in.readVarint());
             case 6 -> new Pledge(in.readInt(), in.readVarint(), ClosedTimes.read(in));
             case 7 -> new FilterSet(in.readInt(), in.readLong());
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());

@@ -11,8 +11,12 @@ import java.util.List;
 
 /** What leaders and stores answer to the part of a gateway that serves sessions. */
 public sealed interface ToLane extends Message {
-    /** Answers {@code Validate} and {@code Check}. */
-    record Voted(AttemptId attempt, int group, Vote vote) implements ToLane {
+    /**
+     * Answers {@code Validate} and {@code Check}.
+     *
+     * @param storeSet the lowest version of the set of stores in which the time of a commit may be told
+     */
+    record Voted(AttemptId attempt, int group, Vote vote, int storeSet) implements ToLane {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(1));
@@ -20,6 +24,7 @@ public sealed interface ToLane extends Message {
             if (vote instanceof Vote.No no) {
                 no.denial().writeFound(out);
             }
+            out.writeVarint(storeSet);
         }
     }
 
@@ -35,20 +40,17 @@ public sealed interface ToLane extends Message {
     /**
      * Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0.
      *
-     * @param commitGroups all that voted on that attempt, if it spanned groups, and else none
      * @param mostGroups from group 1: a group with a higher number, unless the cluster was founded with it, will take the id only with the vote of group 1
+     * @param storeSet as in {@link Voted}
      */
-    record Fenced(
-            Question question,
-            int group,
-            Finding finding,
-            long time,
-            int attempt,
-            List<Integer> commitGroups,
-            int mostGroups)
+    record Fenced(Question question, int group, Finding finding, long time, int attempt, int mostGroups, int storeSet)
             implements ToLane {
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
-            this(Question.about(id), group, finding, time, attempt, List.of(), 0);
+            this(Question.about(id), group, finding, time, attempt, 0, 0);
+        }
+
+        public Fenced withStoreSet(int version) {
+            return new Fenced(question, group, finding, time, attempt, mostGroups, version);
         }
 
         @Override
@@ -58,8 +60,8 @@ public sealed interface ToLane extends Message {
                     .writeEnum(finding)
                     .writeVarint(time)
                     .writeVarint(attempt)
-                    .writeInts(commitGroups)
-                    .writeVarint(mostGroups);
+                    .writeVarint(mostGroups)
+                    .writeVarint(storeSet);
         }
     }
 
@@ -120,21 +122,23 @@ public sealed interface ToLane extends Message {
     /**
      * A store's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered.
      *
-     * @param warned whether some lane has lately sent it {@code ToServer.LackingMajority}
-     * @param counts whether it counts towards a majority. If not, it may have forgotten what it was told before its start
+     * @param epoch changes when the store starts, and when it first shows its time to another that has started
+     * @param countsIn the version of the set of stores in which it has forgotten nothing, or {@link #EVERY_VERSION}
      */
-    record TimeKept(long round, long time, boolean warned, boolean counts) implements ToLane {
+    record TimeKept(long round, long time, int epoch, int countsIn) implements ToLane {
+        public static final int EVERY_VERSION = 0;
+
         @Override
         public void write(ByteWriter out) {
             writeFields(out.writeByte(70));
         }
 
         void writeFields(ByteWriter out) {
-            out.writeVarint(round).writeVarint(time).writeBoolean(warned).writeBoolean(counts);
+            out.writeVarint(round).writeVarint(time).writeVarint(epoch).writeVarint(countsIn);
         }
 
         static TimeKept readFields(ByteReader in) {
-            return new TimeKept(in.readVarint(), in.readVarint(), in.readBoolean(), in.readBoolean());
+            return new TimeKept(in.readVarint(), in.readVarint(), in.readInt(), in.readInt());
         }
     }
 
@@ -172,7 +176,7 @@ public sealed interface ToLane extends Message {
     static ToLane read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.readWithFound(in));
+            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.readWithFound(in), in.readInt());
             case 2 ->
                 new Fenced(
                         Question.read(in),
@@ -180,7 +184,7 @@ public sealed interface ToLane extends Message {
                         in.readEnum(Finding.values()),
                         in.readVarint(),
                         in.readInt(),
-                        in.readList(ByteReader::readInt),
+                        in.readInt(),
                         in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));

@@ -22,26 +22,12 @@ public sealed interface ToServer extends Message {
      * @param loggedBytes the size of those batches
      * @param index the last batch that it has applied, which lies in that era
      */
-    record Leading(
-            int group,
-            int term,
-            long settled,
-            long last,
-            long roundMicros,
-            long loggedBytes,
-            long era,
-            long index,
-            List<Integer> voters)
+    record Leading(int group, int term, long settled, long roundMicros, long loggedBytes, long era, long index)
             implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(1)
-                    .writeVarint(group)
-                    .writeVarint(term)
-                    .writeVarint(settled)
-                    .writeVarint(last);
+            out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
             out.writeVarint(roundMicros).writeVarint(loggedBytes).writeLong(era).writeVarint(index);
-            out.writeInts(voters);
         }
     }
 
@@ -298,27 +284,38 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /** A store that has started asks for the receiver's clock. It is answered only by a server that counts it among the stores. */
-    record AskClock(long run) implements ToServer {
+    /** A store that has started, and may have forgotten times, asks another for its own. */
+    record AskShowTime(long run) implements ToServer {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(71).writeLong(run);
         }
     }
 
-    /** Answers {@code AskClock}. */
-    record ClockShown(long run, long time) implements ToServer {
+    /**
+     * Answers {@code AskShowTime}.
+     *
+     * @param countsIn as in {@code ToLane.TimeKept}, or {@link #NO_VERSION}
+     * @param isBlank whether it has started with no saved time
+     */
+    record TimeShown(long run, long time, int countsIn, boolean isBlank) implements ToServer {
+        public static final int NO_VERSION = Integer.MAX_VALUE;
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(72).writeLong(run).writeVarint(time);
+            out.writeByte(72)
+                    .writeLong(run)
+                    .writeVarint(time)
+                    .writeVarint(countsIn)
+                    .writeBoolean(isBlank);
         }
     }
 
-    /** Warns a store that a lane may soon confirm commits of which no majority has been told. It is repeated for as long as that holds. */
-    record LackingMajority() implements ToServer {
+    /** Answers {@code ToGroup.AskHighestTime}. No commit, proposal or closed time of the group lay above the time when the question came. */
+    record HighestTime(long request, int group, long time) implements ToServer {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(73);
+            out.writeByte(73).writeLong(request).writeVarint(group).writeVarint(time);
         }
     }
 
@@ -340,10 +337,8 @@ public sealed interface ToServer extends Message {
                         in.readVarint(),
                         in.readVarint(),
                         in.readVarint(),
-                        in.readVarint(),
                         in.readLong(),
-                        in.readVarint(),
-                        in.readList(ByteReader::readInt));
+                        in.readVarint());
             case 2 ->
                 new Alive(
                         in.readLong(),
@@ -377,9 +372,9 @@ public sealed interface ToServer extends Message {
             case 55 -> new AskRemembered(in.readLong());
             case 57 -> new Kept(Progress.read(in), Progress.read(in));
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
-            case 71 -> new AskClock(in.readLong());
-            case 72 -> new ClockShown(in.readLong(), in.readVarint());
-            case 73 -> new LackingMajority();
+            case 71 -> new AskShowTime(in.readLong());
+            case 72 -> new TimeShown(in.readLong(), in.readVarint(), in.readInt(), in.readBoolean());
+            case 73 -> new HighestTime(in.readLong(), in.readInt(), in.readVarint());
             case 74 ->
                 new AskTimeVia(
                         in.readList(ByteReader::readInt), new AskTime(in.readInt(), in.readVarint(), in.readVarint()));

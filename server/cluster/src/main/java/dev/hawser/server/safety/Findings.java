@@ -5,7 +5,6 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.server.peers.ToLane;
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ public final class Findings {
     public static final int WITNESS = 1;
 
     private final TreeSet<Integer> awaited = new TreeSet<>();
-    private final TreeSet<Integer> commitGroups = new TreeSet<>();
     private boolean mayBeForgotten;
     private long otherWorkTime;
     private @Nullable Outcome known;
@@ -64,10 +62,6 @@ public final class Findings {
         } else if (fenced.finding() == ToLane.Finding.OTHER_WORK) {
             otherWorkTime = Math.max(otherWorkTime, fenced.time());
         }
-        if (fenced.time() > 0) {
-            commitGroups.add(fenced.group());
-            commitGroups.addAll(fenced.commitGroups());
-        }
         mayBeForgotten |= fenced.finding() == ToLane.Finding.EXPIRED;
         return true;
     }
@@ -75,11 +69,6 @@ public final class Findings {
     /** Returns the groups that have yet to give their final word. */
     public Set<Integer> awaited() {
         return Collections.unmodifiableSet(awaited);
-    }
-
-    /** Returns the groups that voted on the commits which have been found. */
-    public List<Integer> commitGroups() {
-        return List.copyOf(commitGroups);
     }
 
     /** Returns the outcome, or null while it depends on a group that is still awaited. */

@@ -96,7 +96,7 @@ class PathsTest {
     }
 
     private void announce() {
-        paths.onLeading(GROUP, 1, 1, 0, 0, List.of(1));
+        paths.onLeading(GROUP, 1, 1, 0);
     }
 
     private void passUnanswered(long millis, Runnable eachTick) {

@@ -104,6 +104,11 @@ public final class Gateway {
         return reception.whyClosed() == null;
     }
 
+    /** Tells whether it refuses commits, as too few stores answer its time rounds. Any thread may ask. */
+    public boolean lacksMajority() {
+        return lanes.stream().anyMatch(Lane::lacksMajority);
+    }
+
     /** Returns about how much of the heap its copies for applications take. Those for a backup pass, and must not stop the cluster's growth. Any thread may call it. */
     public long dataBytes() {
         return hub.applicationsBytes();

@@ -8,8 +8,6 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.peers.Floor;
-import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
@@ -48,7 +46,7 @@ class CutOffGatewayTest {
 
         scene.runMillis(1_000);
         scene.first.vote(done, new Vote.Committed(Scene.START));
-        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound, SideNews.NONE, Floor.NONE));
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.Reached(scene.first.group, oldRound));
         scene.runMillis(700);
 
         assertThat(process.isClosed()).isTrue();

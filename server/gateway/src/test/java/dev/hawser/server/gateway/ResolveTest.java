@@ -13,7 +13,6 @@ import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.Finding;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,7 +81,7 @@ class ResolveTest {
         resolve();
         scene.runMillis(300);
 
-        scene.first.tell(new ToLane.Fenced(Question.about(id), 1, Finding.NOTHING, 0, 0, List.of(), mostGroups));
+        scene.first.tell(new ToLane.Fenced(Question.about(id), 1, Finding.NOTHING, 0, 0, mostGroups, 0));
         assertThat(process.take(Resolved.class)).isEmpty();
         find(scene.second, Finding.NOTHING);
 

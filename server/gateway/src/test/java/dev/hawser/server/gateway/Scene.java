@@ -57,6 +57,8 @@ final class Scene implements Mesh {
     final Heap heap;
     final Map<Integer, Long> storeTimes = new HashMap<>();
     final List<Integer> silentStores = new ArrayList<>();
+    final Map<Integer, Integer> storeEpochs = new HashMap<>();
+    int storesCountIn = ToLane.TimeKept.EVERY_VERSION;
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -202,7 +204,7 @@ final class Scene implements Mesh {
         if (!silentStores.contains(store)) {
             var parcel = new ByteWriter().writeLong(0);
             long time = storeTimes.merge(store, ask.time(), Math::max);
-            new ToLane.TimeKept(ask.round(), time, false, true).write(parcel);
+            new ToLane.TimeKept(ask.round(), time, storeEpochs.getOrDefault(store, 1), storesCountIn).write(parcel);
             loop.execute(() ->
                     Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }

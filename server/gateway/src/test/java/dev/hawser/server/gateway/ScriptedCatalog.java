@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.shares.IdRanges;
 import java.lang.ref.WeakReference;
@@ -27,6 +28,7 @@ final class ScriptedCatalog implements Catalog {
     boolean givesTickets;
 
     WeakReference<String> lastArguments = new WeakReference<>("");
+    StoreSet storeSet = StoreSet.first(List.of(11, 12, 13));
     int groupCount;
 
     /** How many groups a fence finds, which can be more than this server's copy has. */
@@ -55,8 +57,8 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public List<Integer> stores() {
-        return List.of(11, 12, 13);
+    public StoreSet storeSet() {
+        return storeSet;
     }
 
     @Override

@@ -16,9 +16,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
-import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.Seal;
-import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -31,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plays one group's leader. It serves the feed, copies and latest times by itself, and leaves commits, votes and turns
@@ -53,15 +50,8 @@ final class ScriptedLeader {
 
     boolean servingCopies = true;
 
-    List<Integer> voters = List.of(11, 12, 13);
-
-    /** What its answers say of sides. */
-    SideNews side = SideNews.NONE;
-
-    @Nullable
-    Floor floor = Floor.NONE;
-
-    List<Integer> holdTicks = List.of();
+    /** The version of the set of stores that its votes name. */
+    int storeSet = 1;
 
     /** How long its log takes for a batch. */
     long batchMicros = 0;
@@ -133,7 +123,7 @@ final class ScriptedLeader {
     }
 
     void vote(Attempt attempt, Vote vote) {
-        tell(new ToLane.Voted(idOf(attempt), group, vote));
+        tell(new ToLane.Voted(idOf(attempt), group, vote, storeSet));
     }
 
     /** Returns the name by which groups know an attempt. Their part of it has its digest already. */
@@ -171,9 +161,7 @@ final class ScriptedLeader {
             afterBatch(want.time(), () -> {});
         } else if (message instanceof ToGroup.AskLatest ask) {
             afterBatch(0, () -> answerLatest(ask.round()));
-        } else if (message instanceof ToGroup.OnSide warning
-                && !warning.groups().equals(side.groups())) {
-            side = new SideNews(warning.groups(), index);
+
         } else if (message instanceof ToGroup.AskCopy ask && servingCopies) {
             copy(ask);
         }
@@ -188,10 +176,7 @@ final class ScriptedLeader {
     }
 
     private void answerLatest(long round) {
-        toHub(
-                sharesByProposal.isEmpty()
-                        ? new ToHub.Latest(group, round, last, side, floor, holdTicks)
-                        : new ToHub.Reached(group, round, side, floor));
+        toHub(sharesByProposal.isEmpty() ? new ToHub.Latest(group, round, last) : new ToHub.Reached(group, round));
     }
 
     private void log(long time, byte[] entries, Seal... seals) {
@@ -271,7 +256,7 @@ final class ScriptedLeader {
 
     private void announce() {
         if (up) {
-            scene.paths.onLeading(group, 10 + term, term, 0, 0, voters);
+            scene.paths.onLeading(group, 10 + term, term, 0);
         }
     }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param fork why it has stopped, if it has met another history of the directory
  * @param diskFailure why it cannot write to its disk, if it cannot
  * @param diskHangs whether some work on its disk has not returned for seconds
+ * @param keepsTime whether it answers time rounds, if the set of stores counts on it
+ * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param gateway null if it is no gateway
  */
@@ -25,6 +27,8 @@ public record ServerReport(
 
         @Nullable String diskFailure,
         boolean diskHangs,
+        boolean keepsTime,
+        boolean lacksMajority,
         @Nullable String memoryShortage,
         Heap.Report heap,
         List<ReplicaReport> replicas,

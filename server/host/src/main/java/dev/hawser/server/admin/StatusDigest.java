@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Paths;
@@ -100,7 +101,10 @@ final class StatusDigest {
                         groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
         Set<Integer> up = replies.keySet();
         Set<Integer> slow = up.stream().filter(isSlow::test).collect(Collectors.toSet());
+        StoreSet stores = directory.layout().storeSet();
         return !discarding
+                && !stores.isChanging()
+                && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
                 && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up, misfits))
@@ -144,7 +148,7 @@ final class StatusDigest {
     }
 
     private List<String> problems() {
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(problemsWithTime());
         Set<Integer> forked = new HashSet<>();
         replies.forEach((server, reply) -> {
             String fork = reply.report().fork();
@@ -167,7 +171,11 @@ final class StatusDigest {
         for (ServerEntry server : directory.layout().members()) {
             Survey.Reply reply = replies.get(server.id());
             if (reply == null && server.standing() == ServerEntry.Standing.LEAVING) {
-                problems.add("server %d is down, and its replicas have yet to be rebuilt".formatted(server.id()));
+                problems.add((groups.stream()
+                                        .anyMatch(group -> group.entry.holders().contains(server.id()))
+                                ? "server %d is down, and its replicas have yet to be rebuilt"
+                                : "server %d is down, and has yet to leave the set of stores, which takes a leader in every group")
+                        .formatted(server.id()));
             } else if (reply == null) {
                 problems.add(
                         "server %d (%s) does not answer. Start it, or if it is gone for good, run 'hawser remove %d'"
@@ -272,6 +280,32 @@ final class StatusDigest {
                                     closed.size(), String.join(", ", closed.subList(0, Math.min(5, closed.size())))));
         }
         return problems;
+    }
+
+    private List<String> problemsWithTime() {
+        StoreSet set = directory.layout().storeSet();
+        IntPredicate keepsTime = store -> {
+            Survey.Reply reply = replies.get(store);
+            return reply != null && reply.report().keepsTime() && reply.report().diskFailure() == null;
+        };
+        if (set.version() == 0) {
+            return List.of("nothing commits until the directory (group 0) has had a leader in this release");
+        }
+        if (set.needsRounds() && !set.hasMajority(keepsTime)) {
+            return List.of(
+                    ("nothing commits, as several groups need a majority of the stores %s, and stores %s are down or have yet to"
+                                    + " learn the time. Start the stores that are down, or run 'hawser remove' for those that are gone for good")
+                            .formatted(
+                                    set.asked(),
+                                    set.asked().stream()
+                                            .filter(store -> !keepsTime.test(store))
+                                            .toList()));
+        }
+        return replies.entrySet().stream()
+                .filter(entry -> entry.getValue().report().lacksMajority())
+                .map(entry -> "gateway %d reaches no majority of the stores, so it refuses commits. Check its network"
+                        .formatted(entry.getKey()))
+                .toList();
     }
 
     private boolean isRunningStore(int server) {

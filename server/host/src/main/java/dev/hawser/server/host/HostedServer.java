@@ -106,7 +106,14 @@ public final class HostedServer {
             if (tls != null) {
                 metrics.showCertificate(tls.expiry());
             }
-            keep(opened, new Monitor(config.monitor(), metrics::scrape, world::isResponsive, server::isReady));
+            keep(
+                    opened,
+                    new Monitor(
+                            config.monitor(),
+                            metrics::scrape,
+                            world::isResponsive,
+                            server::isReady,
+                            server::timeProblem));
         }
         return server;
     }

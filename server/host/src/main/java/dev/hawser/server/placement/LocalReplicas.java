@@ -104,8 +104,12 @@ public final class LocalReplicas {
         running.values().stream()
                 .filter(LocalReplica::isLeading)
                 .forEach(replica -> replica.tell(supervisor -> supervisor.publishLoad(placer)));
-        LocalReplica directoryReplica = running.get(Directory.GROUP);
-        placer.proceed(directoryReplica != null && directoryReplica.isLeading());
+        placer.proceed(leadsDirectory());
+    }
+
+    public boolean leadsDirectory() {
+        LocalReplica replica = running.get(Directory.GROUP);
+        return replica != null && replica.isLeading();
     }
 
     /** A replica that is only on the disk is opened to be discarded, so that draining a store that is too small can end. */

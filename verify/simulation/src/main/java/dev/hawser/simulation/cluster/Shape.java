@@ -68,6 +68,24 @@ public record Shape(
                 replication);
     }
 
+    /** Returns the same cluster with so many data groups. */
+    public Shape withGroups(int count) {
+        return new Shape(
+                replicas,
+                stores,
+                gatewaysApart,
+                zones,
+                count,
+                loops,
+                latencyMicros,
+                diskLagMicros,
+                clockTickMicros,
+                congestedBytes,
+                store,
+                gateway,
+                replication);
+    }
+
     /** Returns the same cluster with other settings for its gateways. */
     public Shape with(GatewaySettings settings) {
         return new Shape(

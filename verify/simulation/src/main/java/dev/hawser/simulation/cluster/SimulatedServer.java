@@ -229,11 +229,6 @@ public final class SimulatedServer {
         }
 
         @Override
-        public void noteRoundWithoutMajority() {
-            cluster.roundsWithoutMajorityNanos().add(cluster.timeline().instantNanos());
-        }
-
-        @Override
         public void time(Timing timing, long micros) {}
 
         @Override

@@ -8,6 +8,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,21 @@ public final class Wiretap {
             return true;
         });
         return deliveries;
+    }
+
+    /** Has the server's copy of the directory stand still, while all else works. Running the result ends that. */
+    public static Runnable starveOfDirectory(SimulatedCluster cluster, int server) {
+        return cluster.meshes()
+                .tap((from, to, parcel) -> to.server() != server
+                        || (to.kind() == Mailbox.Kind.RAFT ? to.number() != 0 : !bringsDirectory(to, parcel)));
+    }
+
+    /** Tells whether the parcel has a version of the directory for a server's copy. */
+    public static boolean bringsDirectory(Mailbox to, byte[] parcel) {
+        return to.kind() == Mailbox.Kind.SERVER
+                && readParcel(parcel, ToServer::read).stream()
+                        .anyMatch(message ->
+                                message instanceof ToServer.DirectoryUpdate || message instanceof ToServer.Decided);
     }
 
     /** Tells whether it carries a part or a vote. */

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.function.Supplier;
 
 /** Collects what was done to the subjects and seen of them, and checks it all once every outcome is known. */
@@ -90,7 +89,6 @@ public final class Model {
             }
         }
         checks.forEach(Runnable::run);
-        checkRealTime();
     }
 
     /**
@@ -121,49 +119,13 @@ public final class Model {
         }
     }
 
-    /**
-     * Throws if a writer has no later time than a commit that was confirmed before it began. Outcomes that are unknown do not matter.
-     *
-     * @param cutOffNanos when a gateway went on without a majority of the stores. That excuses the two calls that it may have served
-     */
-    public void checkOrderOfTimes(NavigableSet<Long> cutOffNanos) {
+    /** Throws if a writer has no later time than a commit that was confirmed before it began. Outcomes that are unknown do not matter. */
+    public void checkOrderOfTimes() {
         for (Committed later : writers) {
             for (Committed earlier : commits) {
                 Violation.require(
-                        earlier.confirmedNanos() >= later.beganNanos()
-                                || earlier.time() < later.time()
-                                || wasUnderWayAtAny(earlier, cutOffNanos)
-                                || wasUnderWayAtAny(later, cutOffNanos),
+                        earlier.confirmedNanos() >= later.beganNanos() || earlier.time() < later.time(),
                         () -> later + " has no later time than " + earlier + ", which had been confirmed");
-            }
-        }
-    }
-
-    private static boolean wasUnderWayAtAny(Committed commit, NavigableSet<Long> nanos) {
-        Long next = nanos.ceiling(commit.beganNanos());
-        return next != null && next <= commit.confirmedNanos();
-    }
-
-    /** Even in a partition, times may order two commits against real time only if no object can show it. */
-    private void checkRealTime() {
-        for (int i = 0; i < writers.size(); i++) {
-            Committed first = writers.get(i);
-            for (Committed second : writers.subList(i + 1, writers.size())) {
-                if (second.confirmedNanos() < first.beganNanos()) {
-                    for (Subject<?> subject : first.attempt().subjects()) {
-                        long before = first.time() - 1;
-                        boolean commute = of(subject)
-                                .commute(
-                                        first.attempt().steps(),
-                                        second.attempt().steps(),
-                                        before);
-                        expect(
-                                subject,
-                                before,
-                                commute,
-                                () -> first + " is ordered before " + second + ", which had been confirmed");
-                    }
-                }
             }
         }
     }

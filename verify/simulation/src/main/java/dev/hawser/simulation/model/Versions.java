@@ -55,15 +55,6 @@ final class Versions<S> {
                 || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == Fit.REJECTED);
     }
 
-    /** Tells whether two transactions leave the same state in either order, if both orders are possible. */
-    boolean commute(List<Step<?>> one, List<Step<?>> other, long time) {
-        try {
-            return stateAfter(List.of(one, other), time).equals(stateAfter(List.of(other, one), time));
-        } catch (Operation.Rejected rejected) {
-            return true;
-        }
-    }
-
     private String stateAfter(List<List<Step<?>>> transactions, long time) {
         S state = subject.copy(at(time));
         transactions.forEach(steps -> own(steps).forEach(step -> step.replay(state)));

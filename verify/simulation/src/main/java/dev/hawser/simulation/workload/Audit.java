@@ -135,7 +135,7 @@ public final class Audit {
         Report report = checker.check();
         Violation.require(report.isClean(), report::toString);
         jobs.forEach(this::checkToldTime);
-        model.checkOrderOfTimes(cluster.roundsWithoutMajorityNanos());
+        model.checkOrderOfTimes();
         if (jobs.stream().allMatch(job -> job.fate() != Fate.UNKNOWN)) {
             model.check();
         }

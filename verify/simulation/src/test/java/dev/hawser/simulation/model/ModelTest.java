@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.TransactionId;
 import java.util.List;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class ModelTest {
@@ -62,17 +61,15 @@ class ModelTest {
         model.committed(attempt(0, new Step<>(queue.enqueue(1), "done")), 20, 100, 200);
         model.committed(attempt(0, new Step<>(queue.enqueue(2), "done")), 10, 300, 400);
 
-        assertThatThrownBy(model::check).hasMessageContaining("which had been confirmed");
+        assertThatThrownBy(model::checkOrderOfTimes).hasMessageContaining("which had been confirmed");
     }
 
     @Test
-    void findsUnrelatedWritersOrderedAgainstRealTimeUnlessAGatewayWasCutOffWhileOneRan() {
+    void findsUnrelatedWritersOrderedAgainstRealTime() {
         model.committed(increment(0, 1), 20, 100, 200);
         model.committed(attempt(0, new Step<>(new QueueSubject("berth").enqueue(1), "done")), 10, 300, 400);
 
-        model.checkOrderOfTimes(new TreeSet<>(List.of(350L)));
-        assertThatThrownBy(() -> model.checkOrderOfTimes(new TreeSet<>(List.of(50L, 250L, 450L))))
-                .hasMessageContaining("has no later time");
+        assertThatThrownBy(model::checkOrderOfTimes).hasMessageContaining("has no later time");
     }
 
     @Test

@@ -58,7 +58,6 @@ class FarGatewayTest {
             long earlier = commit(atFar, "share0");
             assertThat(commit(healthy, "share1")).isGreaterThan(earlier);
         }
-        assertThat(story.cluster.roundsWithoutMajorityNanos()).isEmpty();
     }
 
     private void assertPrompt(SimulatedClient client, String share) {

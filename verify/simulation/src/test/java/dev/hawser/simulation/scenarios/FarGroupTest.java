@@ -10,7 +10,6 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One store has a group to itself, and is a second away from the others. A console holds a share of that group, and a healthy one. */
 class FarGroupTest {
@@ -27,7 +26,6 @@ class FarGroupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-far-side-holds-views-still.md", withExceptions = AssertionError.class)
     void alsoWhileAProcessWritesThroughThatStore() {
         SimulatedClient crane = connect(far, "share2");
         story.cluster.meshes().makeLateBothWays(far.id(), Micros.ofSeconds(1));

@@ -97,6 +97,7 @@ public final class Resolver {
     }
 
     public void take(Fenced fenced) {
+        rounds.require(fenced.storeSet());
         Inquiry inquiry = inquiries.get(fenced.question());
         if (inquiry != null) {
             inquiry.take(fenced);
@@ -236,7 +237,9 @@ public final class Resolver {
             if (nowMicros - startedAtMicros >= routes.silence().patienceMicros()) {
                 fail(new Problem(
                         Problem.Code.UNAVAILABLE,
-                        concluded ? "too few stores answer" : "the outcome still depends on groups " + awaited()));
+                        concluded
+                                ? TimeRounds.NO_MAJORITY.text()
+                                : "the outcome still depends on groups " + awaited()));
             } else if (nowMicros - askedAtMicros >= repeatMicros) {
                 askAll();
             }
@@ -258,24 +261,12 @@ public final class Resolver {
             Outcome outcome = Objects.requireNonNull(findings).outcome();
             if (outcome != null && !concluded) {
                 concluded = true;
-                answerOnceTold(outcome, findings.commitGroups());
-            }
-        }
-
-        /**
-         * Like a verdict, the news of a commit waits until later calls must get later times. A group that a round has left out has warned
-         * no view, so a commit there must wait for another round.
-         */
-        private void answerOnceTold(Outcome outcome, List<Integer> groups) {
-            timeWait = rounds.tell(outcome.time(), learned -> {
-                if (learned.holdsFor(groups)) {
+                // Like a verdict, the news of a commit waits until later calls must get later times.
+                timeWait = rounds.tell(outcome.time(), () -> {
                     end();
                     answers.forEach(answer -> answer.accept(outcome));
-                } else {
-                    timeWait = routes.loop()
-                            .schedule(routes.silence().tickMicros(), () -> answerOnceTold(outcome, groups));
-                }
-            });
+                });
+            }
         }
 
         private void end() {

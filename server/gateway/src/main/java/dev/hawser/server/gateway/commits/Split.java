@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Findings;
@@ -108,7 +109,7 @@ final class Split {
     }
 
     /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
-    List<Encoded> messages(int lane, long rank, long after, int bytes) {
+    List<Encoded> messages(int lane, long rank, TimeRounds.Learned after, int bytes) {
         boolean readOnly = whole.writesNothing();
         if (isWithdrawn()) {
             var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
@@ -124,7 +125,8 @@ final class Split {
                     whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts, whole.digest());
             Message message = readOnly
                     ? new ToGroup.Check(lane, own, movedInto(group))
-                    : new ToGroup.Validate(lane, groups, own, group == lastVoter, movedInto(group), after);
+                    : new ToGroup.Validate(
+                            lane, groups, own, group == lastVoter, movedInto(group), after.time(), after.storeSet());
             messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
         }
         return messages;

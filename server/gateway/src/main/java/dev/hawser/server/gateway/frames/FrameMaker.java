@@ -15,7 +15,6 @@ final class FrameMaker {
     private final ShareSet open;
     private final Joins joins;
     private final MovedCopies movedCopies;
-    private final HealedCuts healedCuts;
     private final Hurry hurry;
     private final Cadence cadence;
     private final Probes probes;
@@ -28,7 +27,6 @@ final class FrameMaker {
             ShareSet open,
             Joins joins,
             MovedCopies movedCopies,
-            HealedCuts healedCuts,
             Hurry hurry,
             Cadence cadence,
             Probes probes,
@@ -38,7 +36,6 @@ final class FrameMaker {
         this.open = open;
         this.joins = joins;
         this.movedCopies = movedCopies;
-        this.healedCuts = healedCuts;
         this.hurry = hurry;
         this.cadence = cadence;
         this.probes = probes;
@@ -56,14 +53,8 @@ final class FrameMaker {
         if (capture == null) {
             return null;
         }
-        HealedCuts.Range allowed = healedCuts.nextViews(view);
-        capture.keepWithin(allowed.lowest(), allowed.highest());
         boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedRound());
         if (!joined && (joins.holdsViewBack() || !(onBeat || hurried))) {
-            return null;
-        }
-        if (!joined && allowed.highest() <= view) {
-            // The time that is hurried for may be closed, and would have one empty frame follow another without end.
             return null;
         }
         if (capture.highest() < capture.lowest()) {

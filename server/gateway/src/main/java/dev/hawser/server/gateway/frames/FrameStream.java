@@ -46,7 +46,6 @@ public final class FrameStream {
     private final Map<Integer, ResumePoint> resumePoints = new HashMap<>();
 
     private final MovedCopies movedCopies;
-    private final HealedCuts healedCuts;
     private final Joins joins;
     private final DeletionNotices deletions;
     private final Hurry hurry;
@@ -92,21 +91,12 @@ public final class FrameStream {
         this.bookmarks = bookmarks;
         this.view = view;
         this.movedCopies = new MovedCopies(routes, bookmarks);
-        this.healedCuts = new HealedCuts(routes, open);
-        this.joins = new Joins(
-                routes,
-                outlet,
-                open,
-                aside,
-                healedCuts,
-                pacer.beatMicros(),
-                this::stir,
-                this::areHistoriesKnownToAgree);
+        this.joins =
+                new Joins(routes, outlet, open, aside, pacer.beatMicros(), this::stir, this::areHistoriesKnownToAgree);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
-        this.maker = new FrameMaker(
-                routes, counts, open, joins, movedCopies, healedCuts, hurry, cadence, probes, this::hurry);
+        this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::tellProgress, this::finish);
         resumePoints.forEach(point -> this.resumePoints.put(point.share(), point));
         shares.forEach(open::add);
@@ -288,7 +278,7 @@ public final class FrameStream {
         }
         open.want(routes, routes.clock().now());
         bookmarks.tell();
-        return new ToProcess.Excerpt(healedCuts.isAnyAhead() ? List.of() : runs);
+        return new ToProcess.Excerpt(runs);
     }
 
     /** See {@link dev.hawser.server.gateway.lane.Caller#isBehindOutside}. */
@@ -437,7 +427,6 @@ public final class FrameStream {
             if (!resumePoints.isEmpty()) {
                 resumePoints.keySet().removeIf(share -> open.get(share) != null);
             }
-            healedCuts.onFrame();
             viewUnderWay = next.view();
             probeUnderWay = probes.advance(open, next.view());
             writer.begin(next);

@@ -35,7 +35,6 @@ final class Joins {
     private final Outlet outlet;
     private final ShareSet open;
     private final ShareSet aside;
-    private final HealedCuts healedCuts;
     private final long beatMicros;
     private final Runnable wake;
     private final Predicate<ShareSet> mayBeSent;
@@ -70,7 +69,6 @@ final class Joins {
             Outlet outlet,
             ShareSet open,
             ShareSet aside,
-            HealedCuts healedCuts,
             long beatMicros,
             Runnable wake,
             Predicate<ShareSet> mayBeSent) {
@@ -79,7 +77,6 @@ final class Joins {
         this.outlet = outlet;
         this.open = open;
         this.aside = aside;
-        this.healedCuts = healedCuts;
         this.beatMicros = beatMicros;
         this.wake = wake;
     }
@@ -132,12 +129,11 @@ final class Joins {
 
     private boolean admit(Join join, Capture capture, long namedRound) {
         long closed = join.shares.closed();
-        HealedCuts.Range allowed = healedCuts.viewsWith(join.shares);
         long needed = capture.tryJoin(
                 join.shares.shares(),
                 join.viewsOfCopies,
-                Math.max(allowed.lowest(), join.shares.latestAfter(Math.max(join.round, namedRound))),
-                Math.min(allowed.highest(), closed));
+                join.shares.latestAfter(Math.max(join.round, namedRound)),
+                closed);
         if (needed == 0) {
             shareCount -= join.shares.size();
             Arrays.stream(join.shares.shares()).forEach(open::add);
@@ -149,7 +145,7 @@ final class Joins {
         }
         join.shares.wantIfPast(routes, needed);
         open.wantIfPast(routes, needed);
-        if (!join.chasing && allowed.lowest() != GroupProgress.UNKNOWN && lacksOnlyTime(join)) {
+        if (!join.chasing && lacksOnlyTime(join)) {
             join.chasing = true;
             join.chasingSinceMicros = routes.loop().nowMicros();
         }

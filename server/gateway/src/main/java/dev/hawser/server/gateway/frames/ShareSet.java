@@ -124,7 +124,7 @@ final class ShareSet {
     }
 
     /** Returns a time that lies below no seal of these shares, or 0 if there are no shares. */
-    long sealTime() {
+    private long sealTime() {
         return size() > 0 ? sealTime : 0;
     }
 

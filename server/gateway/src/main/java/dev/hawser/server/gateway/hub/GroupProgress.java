@@ -3,17 +3,11 @@ package dev.hawser.server.gateway.hub;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
-import dev.hawser.server.peers.Floor;
 import dev.hawser.server.peers.Paths;
-import dev.hawser.server.peers.SideNews;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** How far this gateway has got with one group. The hub writes it, and any thread may read it. */
 public final class GroupProgress {
@@ -21,7 +15,6 @@ public final class GroupProgress {
     public static final long UNKNOWN = Long.MAX_VALUE;
 
     private static final int ANSWERS_KEPT = 64;
-    private static final int MAX_QUESTIONS = 256;
 
     private static final int BUSY_FEEDS = 16;
     private static final long BUSY_GAP_MICROS = 8_000;
@@ -29,8 +22,6 @@ public final class GroupProgress {
     private final int group;
     private final Paths.Group health;
     private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
-    /** Those that have had no answer, the oldest first. */
-    private final Deque<Question> questions = new ArrayDeque<>();
 
     private final AtomicLong wanted = new AtomicLong();
     final AtomicBoolean roundRequested = new AtomicBoolean();
@@ -38,12 +29,7 @@ public final class GroupProgress {
     private volatile Bookmark fed;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
-    private volatile long sideAskedAtMicros = Long.MIN_VALUE;
-    private volatile SideNews side = SideNews.NONE;
-    private volatile long roundAtNewSide;
-    private volatile Floor floor = Floor.NONE;
-    private volatile List<Integer> holdTicks = List.of();
-    private volatile long highestAskedRound;
+    private long highestAskedRound;
     private long highestHeardRound;
     private long fedAtMicros;
     private int fullFeedsInARow;
@@ -51,9 +37,7 @@ public final class GroupProgress {
     /** The newest first. A view trails the newest answer, so the older ones are what it can have passed. */
     private volatile RoundAnswer[] answers = new RoundAnswer[0];
 
-    private record RoundAnswer(long round, long time, long heardAtMicros) {}
-
-    private record Question(long round, long askedAtMicros) {}
+    private record RoundAnswer(long round, long time) {}
 
     GroupProgress(int group, Paths.Group health) {
         this.health = health;
@@ -83,7 +67,6 @@ public final class GroupProgress {
         fed = Bookmark.none(group);
         closed = ClosedTimes.NONE;
         answers = new RoundAnswer[0];
-        floor = Floor.NONE;
         feedStalled = false;
         wanted.set(0);
     }
@@ -124,93 +107,8 @@ public final class GroupProgress {
         feedStalled = stalled;
     }
 
-    void askedIn(long round, long nowMicros) {
+    void askedIn(long round) {
         highestAskedRound = round;
-        if (questions.size() == MAX_QUESTIONS) {
-            questions.removeLast();
-        }
-        questions.add(new Question(round, nowMicros));
-    }
-
-    /**
-     * Takes what an answer says of sides, unless later answers have overtaken it. Only one with a floor renews the trust. It must precede the taking of the answer.
-     *
-     * @param trustedFromMicros when the oldest question was asked whose answer is still trusted
-     */
-    void takeSide(long answeredRound, SideNews news, @Nullable Floor newFloor, long round, long trustedFromMicros) {
-        if (answeredRound >= highestHeardRound) {
-            if (!news.equals(side) && mayBeOnASide(trustedFromMicros)) {
-                roundAtNewSide = round;
-            }
-            side = news;
-        }
-        while (newFloor != null && !questions.isEmpty() && questions.element().round <= answeredRound) {
-            floor = newFloor;
-            sideAskedAtMicros = questions.remove().askedAtMicros;
-        }
-    }
-
-    /** Takes over what views must heed of the group from which a share has come, as they will no longer look at that. */
-    void inheritSides(GroupProgress source, long round, long trustedFromMicros) {
-        roundAtNewSide =
-                Math.max(roundAtNewSide, source.mayBeOnASide(trustedFromMicros) ? round : source.roundAtNewSide);
-    }
-
-    private boolean mayBeOnASide(long trustedFromMicros) {
-        return !side.groups().isEmpty() || sideAskedAtMicros < trustedFromMicros;
-    }
-
-    /** Returns a moment after which the group has said what {@link #side} and {@link #floor} return. It must be read before those. */
-    public long sideAskedAtMicros() {
-        return sideAskedAtMicros;
-    }
-
-    /** It must be read before {@link #roundAtNewSide}. */
-    public SideNews side() {
-        return side;
-    }
-
-    public Floor floor() {
-        return floor;
-    }
-
-    /** Returns how long a lane must hold its verdicts if it goes on with only these groups. It must be read after {@link #hasAnsweredAfter}. */
-    public int holdTicksOn(List<Integer> groups) {
-        List<Integer> ticks = holdTicks;
-        return IntStream.range(0, ticks.size())
-                .filter(index -> !groups.contains(index + 1))
-                .map(ticks::get)
-                .reduce(0, Math::max);
-    }
-
-    /** Returns the last round that had begun when a side that the group may have been on last ended or changed, or 0. */
-    public long roundAtNewSide() {
-        return roundAtNewSide;
-    }
-
-    /** Returns the last answer that had arrived by the moment, or 0. Every commit up to that time in this group had been logged by then. */
-    public long latestHeardBy(long micros) {
-        for (RoundAnswer answer : answers) {
-            if (answer.heardAtMicros <= micros) {
-                return answer.time;
-            }
-        }
-        return 0;
-    }
-
-    /** Tells whether the group has answered a round after the given one, with this time or a later one. */
-    public boolean hasAnsweredAfter(long round, long time) {
-        RoundAnswer[] known = answers;
-        return known.length > 0 && known[0].round > round && known[0].time >= time;
-    }
-
-    public boolean wasAskedAfter(long round) {
-        return highestAskedRound > round;
-    }
-
-    /** Tells whether the group's latest time is still awaited for its last question. */
-    public boolean owesAnAnswer() {
-        return !hasAnsweredAfter(highestAskedRound - 1, 0);
     }
 
     /** Tells whether the group has answered its last question, so that any silence since is only because nobody has asked. */
@@ -265,13 +163,12 @@ public final class GroupProgress {
         }
     }
 
-    void answered(long round, long time, List<Integer> newHoldTicks, long nowMicros) {
+    void answered(long round, long time) {
         RoundAnswer[] before = answers;
         if (before.length == 0 || round > before[0].round) {
             var after = new RoundAnswer[Math.min(before.length + 1, ANSWERS_KEPT)];
-            after[0] = new RoundAnswer(round, time, nowMicros);
+            after[0] = new RoundAnswer(round, time);
             System.arraycopy(before, 0, after, 1, after.length - 1);
-            holdTicks = newHoldTicks;
             answers = after;
         }
     }

@@ -14,7 +14,6 @@ import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
-import org.jspecify.annotations.Nullable;
 
 /** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
 public final class Routes {
@@ -94,11 +93,6 @@ public final class Routes {
     public int leaderOf(int group) {
         Paths.Leader leader = paths.leaderOf(group);
         return leader == null ? 0 : leader.server();
-    }
-
-    /** Returns the group's leader as it was last heard from. */
-    Paths.@Nullable Leader announcedLeaderOf(int group) {
-        return paths.leaderOf(group);
     }
 
     /** Tells whether a message to the group would probably go unanswered just now. */

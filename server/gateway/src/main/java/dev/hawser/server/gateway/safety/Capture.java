@@ -120,12 +120,6 @@ public final class Capture {
         return 0;
     }
 
-    /** Narrows the range of views. The earliest may be {@link GroupProgress#UNKNOWN}. */
-    public void keepWithin(long earliest, long latest) {
-        lowest = Math.max(lowest, earliest);
-        highest = Math.min(highest, latest);
-    }
-
     public long lowest() {
         return lowest;
     }

@@ -97,7 +97,7 @@ public final class Lane {
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
         var lateness = new Lateness(loop, tickMicros);
-        var rounds = new TimeRounds(routes, courier, shared.catalog, lateness, shared.meters);
+        var rounds = new TimeRounds(routes, courier, shared.catalog, lateness);
         var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.settings,
@@ -125,6 +125,11 @@ public final class Lane {
 
     public Loop loop() {
         return loop;
+    }
+
+    /** See {@link TimeRounds#lacksMajority}. Any thread may ask. */
+    public boolean lacksMajority() {
+        return services.rounds().lacksMajority();
     }
 
     public void start() {

@@ -53,23 +53,32 @@ public final class Monitor implements AutoCloseable {
     private final SlowPage metrics;
     private final SlowPage health;
     private final BooleanSupplier ready;
+    private final Supplier<String> whyNotReady;
 
     /** The oldest first. */
     private final Set<Channel> connections = new LinkedHashSet<>();
 
     private record Page(HttpResponseStatus status, String text) {
-        static Page ofCheck(boolean passed, String word) {
+        static Page ofCheck(boolean passed, String word, String reason) {
             return passed
                     ? new Page(HttpResponseStatus.OK, word + "\n")
-                    : new Page(HttpResponseStatus.SERVICE_UNAVAILABLE, "not " + word + "\n");
+                    : new Page(
+                            HttpResponseStatus.SERVICE_UNAVAILABLE,
+                            "not " + word + (reason.isEmpty() ? "" : ": " + reason) + "\n");
         }
     }
 
     /** Starts listening. Making the metrics and checking the health may block, but asking for readiness may not. */
-    public Monitor(String address, Supplier<String> metrics, BooleanSupplier healthy, BooleanSupplier ready) {
+    public Monitor(
+            String address,
+            Supplier<String> metrics,
+            BooleanSupplier healthy,
+            BooleanSupplier ready,
+            Supplier<String> whyNotReady) {
         this.metrics = new SlowPage(() -> new Page(HttpResponseStatus.OK, metrics.get()));
-        this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy"));
+        this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy", ""));
         this.ready = ready;
+        this.whyNotReady = whyNotReady;
         ChannelFactory<ServerChannel> listeners = Sockets::newListener;
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.eventLoop())
@@ -115,7 +124,8 @@ public final class Monitor implements AutoCloseable {
         return switch (new QueryStringDecoder(request.uri()).rawPath()) {
             case "/metrics" -> metrics.get();
             case "/health" -> health.get();
-            case "/ready" -> CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready"));
+            case "/ready" ->
+                CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready", whyNotReady.get()));
             default ->
                 CompletableFuture.completedFuture(
                         new Page(HttpResponseStatus.NOT_FOUND, "try /health, /ready or /metrics\n"));

@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
@@ -79,6 +80,11 @@ final class AttemptScheduler {
         Request known = unanswered.get(AttemptId.of(message.attempt()));
         if (known != null) {
             known.addLane(lane);
+        } else if (message.storeSet() < oldestStoreSet()) {
+            // Its round may have missed a commit. The vote names the version, so the lane catches up before the rerun.
+            TxId id = message.attempt().id();
+            turns.leave(id, turns.requestOf(id));
+            turnBack(lane, AttemptId.of(message.attempt()), Denial.Reason.ABANDONED);
         } else if (tryHold(message.attempt())) {
             var request =
                     new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
@@ -117,13 +123,28 @@ final class AttemptScheduler {
 
     /** Answers with the group's vote on an attempt, and has a no logged if there is none. */
     void onWithdraw(Mailbox lane, AttemptId id) {
-        Batcher.Callback answer = vote ->
-                context.courier().send(lane, new ToLane.Voted(id, context.group(), Objects.requireNonNull(vote)));
+        turnBack(lane, id, Denial.Reason.MOVED);
+    }
+
+    /**
+     * Returns the lowest version of the set of stores whose time rounds hold in this group. The directory stands in for the log in a group
+     * that was added after the last change of the set.
+     */
+    int oldestStoreSet() {
+        return Math.max(state.storeSetVersion(), context.roster().storeSet().oldest());
+    }
+
+    private ToLane.Voted voted(AttemptId id, Vote vote) {
+        return new ToLane.Voted(id, context.group(), vote, oldestStoreSet());
+    }
+
+    private void turnBack(Mailbox lane, AttemptId id, Denial.Reason reason) {
+        Batcher.Callback answer = vote -> context.courier().send(lane, voted(id, Objects.requireNonNull(vote)));
         Vote earlier = state.voteOn(id);
         if (earlier != null) {
             answer.onApplied(earlier);
         } else if (!batcher.isFull()) {
-            batcher.log(new Command.Deny(id, Denial.of(Denial.Reason.MOVED)), Haste.NEXT, answer);
+            batcher.log(new Command.Deny(id, Denial.of(reason)), Haste.NEXT, answer);
         }
     }
 
@@ -132,7 +153,7 @@ final class AttemptScheduler {
         int turnRequest = turns.requestOf(attempt.id());
         var id = AttemptId.of(attempt);
         check(new Check(lane, id, 0), attempt, message.movedIn(), vote -> {
-            context.courier().send(lane, new ToLane.Voted(id, context.group(), vote));
+            context.courier().send(lane, voted(id, vote));
             turns.leave(attempt.id(), turnRequest);
         });
     }
@@ -303,7 +324,7 @@ final class AttemptScheduler {
         if (request.hasPartners()) {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
-        var voted = new ToLane.Voted(request.id, context.group(), vote);
+        ToLane.Voted voted = voted(request.id, vote);
         request.lanes.forEach(lane -> context.courier().send(lane, voted));
         if (vote instanceof Vote.No no) {
             hotObjects.lost(no.denial());

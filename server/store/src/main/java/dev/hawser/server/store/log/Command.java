@@ -108,6 +108,14 @@ public sealed interface Command {
         }
     }
 
+    /** Notes that the set of stores has this version, so that the time rounds of earlier ones no longer hold. */
+    record NoteStoreSet(int version) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(80).writeVarint(version);
+        }
+    }
+
     /** Lets only an adopter's attempts of the id pass from now on, unless the id is spoken for. */
     record Adopt(TxId id, long adopter) implements Command {
         @Override
@@ -255,6 +263,7 @@ public sealed interface Command {
             case 41 -> new BeginEra(in.readLong());
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             case 71 -> new WideFence(in.readVarint(), in.readVarint());
+            case 80 -> new NoteStoreSet(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };

@@ -27,7 +27,6 @@ import dev.hawser.server.store.log.FeedStep;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.log.Rehearsal;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -74,7 +73,6 @@ public final class Applier {
     private final ClosedTimes closedBefore;
     private final ByteWriter feed;
     private final List<Seal> seals = new ArrayList<>(0);
-    private final BitSet partners = new BitSet(0);
     private final List<Integer> deletedNow = new ArrayList<>(0);
 
     private Applier(GroupState state, Batch batch) {
@@ -91,9 +89,8 @@ public final class Applier {
      * What a batch came to.
      *
      * @param votes for each command, the group's vote; null for an attempt that waits, and for other commands
-     * @param partners the groups of the attempts on several that it has prepared or committed, and those to or from which a share has moved
      */
-    public record Result(List<@Nullable Vote> votes, FeedStep step, BitSet partners) {}
+    public record Result(List<@Nullable Vote> votes, FeedStep step) {}
 
     public static Result apply(GroupState state, long index, Batch batch) {
         invariant(index > state.index, "batch %s follows %s", index, state.index);
@@ -110,7 +107,7 @@ public final class Applier {
         long lowestBefore = applier.closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
-        return new Result(votes, step, applier.partners);
+        return new Result(votes, step);
     }
 
     private @Nullable Vote apply(Command command) {
@@ -138,6 +135,8 @@ public final class Applier {
             state.ledger.recordWideFence(fence.owner(), fence.birth());
         } else if (command instanceof Command.ExpectGroups expect) {
             state.expectedGroups = Math.max(state.expectedGroups, expect.groups());
+        } else if (command instanceof Command.NoteStoreSet note) {
+            state.storeSetVersion = Math.max(state.storeSetVersion, note.version());
         } else if (command instanceof Command.Adopt adopt) {
             state.ledger.recordAdoption(adopt.id(), adopt.adopter());
         } else if (command instanceof Command.Delete delete) {
@@ -216,7 +215,6 @@ public final class Applier {
 
     private void notePartner(int group) {
         state.highestPartner = Math.max(state.highestPartner, group);
-        partners.set(group);
     }
 
     private boolean mayUseItsId(Command.Validate command) {

@@ -60,6 +60,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);
+        header.writeVarint(state.storeSetVersion);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
         List<Consumer<ByteWriter>> prepared =
                 state.undecided.all().stream().map(Prepared::freeze).toList();
@@ -104,6 +105,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.deleted = IdRanges.read(in);
                 state.eras = Eras.read(in);
                 state.ages.load(in);
+                // The checkpoints of folder format 5 end here.
+                state.storeSetVersion = in.hasMore() ? in.readInt() : 0;
             }
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);

@@ -17,7 +17,6 @@ import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +49,9 @@ public final class GroupState {
 
     /** Group 1 hears of each growth before it takes place. This is the highest number of groups that it has heard of, or 0. */
     int expectedGroups;
+
+    /** The highest version of the set of stores that the log has noted. */
+    int storeSetVersion;
 
     /** No part of the state: how much this replica has freed by dropping shares. */
     long droppedBytes;
@@ -197,6 +199,15 @@ public final class GroupState {
                 .sum();
     }
 
+    public int storeSetVersion() {
+        return storeSetVersion;
+    }
+
+    /** Returns a time that is no lower than any commit or proposal in the log so far. */
+    public long highestTime() {
+        return undecided.all().stream().mapToLong(Prepared::earliestTime).reduce(last, Math::max);
+    }
+
     /** Returns what the group has said of the attempt, or null if it has said nothing. */
     public @Nullable Vote voteOn(AttemptId attempt) {
         Prepared prepared = undecided.namesakeOf(attempt);
@@ -230,23 +241,15 @@ public final class GroupState {
         } else {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(
-                question, group, finding, time, ledger.committedAttemptOf(id), ledger.commitGroupsOf(id), mostGroups());
+        return new ToLane.Fenced(question, group, finding, time, ledger.committedAttemptOf(id), mostGroups(), 0);
     }
 
     /** A client that breaks the rules for ids can have other work commit under the id, even beside this attempt. */
     private ToLane.Fenced findingOn(AttemptId attempt, int group) {
         Question question = Question.about(attempt);
-        List<Integer> groups = ledger.commitGroupsOf(attempt.id());
         if (voteOn(attempt) instanceof Vote.Committed committed) {
             return new ToLane.Fenced(
-                    question,
-                    group,
-                    ToLane.Finding.COMMITTED,
-                    committed.time(),
-                    attempt.number(),
-                    groups,
-                    mostGroups());
+                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), mostGroups(), 0);
         }
         long othersTime = ledger.commitTimeOf(attempt.id());
         ToLane.Finding finding;
@@ -257,6 +260,6 @@ public final class GroupState {
         } else {
             finding = othersTime > 0 ? ToLane.Finding.OTHER_WORK : ToLane.Finding.NOTHING;
         }
-        return new ToLane.Fenced(question, group, finding, othersTime, 0, groups, mostGroups());
+        return new ToLane.Fenced(question, group, finding, othersTime, 0, mostGroups(), 0);
     }
 }

@@ -7,8 +7,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.peers.Floor;
-import dev.hawser.server.peers.SideNews;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
@@ -38,27 +36,7 @@ class LatestTimesTest {
         assertThat(answers).isEmpty();
 
         apply(new Command.Commit(AttemptId.of(move), COMMIT_TIME));
-        assertThat(answers)
-                .containsExactly(new ToHub.Latest(1, ROUND, COMMIT_TIME, SideNews.NONE, Floor.NONE, List.of()));
-    }
-
-    @Test
-    void answersNameTheGroupsThatAllWarningsShareAndShowThatOneHasLapsed() {
-        latestTimes.onSide(new Mailbox(2, Mailbox.Kind.LANE, 0), List.of(1, 2, 3));
-        latestTimes.onSide(new Mailbox(3, Mailbox.Kind.LANE, 0), List.of(1, 3, 4));
-        assertThat(sideInAnAnswer().groups()).containsExactly(1, 3);
-
-        for (int tick = 0; tick < 10; tick++) {
-            latestTimes.tick();
-        }
-
-        assertThat(sideInAnAnswer()).matches(side -> side.groups().isEmpty()).isNotEqualTo(SideNews.NONE);
-    }
-
-    private SideNews sideInAnAnswer() {
-        latestTimes.onConfirmed(HUB, ROUND);
-        apply(new Command.ForbidGrowth());
-        return ((ToHub.Latest) answers.get(answers.size() - 1)).side();
+        assertThat(answers).containsExactly(new ToHub.Latest(1, ROUND, COMMIT_TIME));
     }
 
     private void apply(Command command) {

@@ -138,7 +138,7 @@ class CostlyAttemptsTest {
     }
 
     private void submit(Attempt attempt) {
-        leader.handle(LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false));
+        leader.handle(LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false, List.of(), 0, 0));
     }
 
     private void check(Attempt attempt) {

@@ -16,10 +16,9 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each of two groups has three of six stores. The first half, which has the directory too, is down while the second goes on. */
-class ClockOfAReturningSideTest {
+/** Each of two groups has three of six stores. The first half, which has the directory too, goes down or is cut off, and then neither half has a majority. */
+class HalfOfTheStoresTest {
     private static final long DAY_MICROS = Micros.ofSeconds(24 * 3_600);
 
     private final Scenario story = new Scenario(Shape.plain(3, 6, 2).withGatewaysOnStores());
@@ -29,51 +28,45 @@ class ClockOfAReturningSideTest {
     private final SimulatedClient onSecond = connect(second, "share1");
 
     @Test
-    void aSideThatRestartsInASplitDoesNotFallBehind() {
-        Set<String> hosts = first.stream().map(SimulatedServer::host).collect(Collectors.toSet());
-        story.cluster
-                .network()
-                .partition(hosts::contains, host -> SimulatedServer.isServer(host) && !hosts.contains(host));
+    void neitherSideOfASplitCommitsAlsoAfterARestart() {
+        Runnable heal = split();
+        story.passMillis(3_000);
+        assertRefused(onFirst, "share0");
+        assertRefused(onSecond, "share1");
         loseFirstHalf();
         start(first);
+        assertRefused(onFirst, "share0");
 
-        for (int round = 0; round < 5; round++) {
-            long earlier = commit(onSecond, "share1").time();
-            story.passMillis(50);
-            long later = commit(onFirst, "share0").time();
-            story.passMillis(50);
-            assertThat(later).isBetween(earlier, commit(onSecond, "share1").time());
-        }
+        heal.run();
+        story.cluster.awaitReady();
+        long earlier = commit(onSecond, "share1").time();
+        assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norOneThatReturnsWhenTheOtherHasGone(boolean hasAFalseStart) {
-        SimulatedClient withBoth = story.connect();
+    @ValueSource(ints = {-1, 0})
+    void norDoesAHalfThatReturnsWhenTheOtherHasGone(int days) {
+        story.cluster.jumpClock(second.get(0).process(), Micros.ofSeconds(60));
+        long earlier = commit(onSecond, "share1").time();
         loseFirstHalf();
-        long earlier = commit(withBoth, "share1").time();
+        assertRefused(onSecond, "share1");
         second.forEach(SimulatedServer::cutPower);
-        if (hasAFalseStart) {
-            first.forEach(SimulatedServer::start);
-            story.passMillis(1_300);
-            first.forEach(SimulatedServer::cutPower);
-        }
-
+        first.forEach(server -> server.shiftTimeOfDay(days * DAY_MICROS));
         start(first);
+        assertRefused(onFirst, "share0");
 
+        start(second);
         assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
-        assertThat(commit(withBoth, "share0").time()).isGreaterThan(earlier);
     }
 
+    /** The second group stays down, so the stores can learn the time only from each other. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/views-against-real-time.md", withExceptions = AssertionError.class)
-    void norIfItsTimeOfDayWasSetBackMeanwhile() {
-        loseFirstHalf();
+    void aColdStartWithoutOneStoreServesTheOtherGroup() {
+        story.cluster.jumpClock(second.get(0).process(), Micros.ofSeconds(60));
         long earlier = commit(onSecond, "share1").time();
-        second.forEach(SimulatedServer::cutPower);
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
 
-        first.forEach(server -> server.shiftTimeOfDay(-DAY_MICROS));
-        start(first);
+        start(story.cluster.stores().subList(0, 5));
 
         assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
     }
@@ -94,40 +87,39 @@ class ClockOfAReturningSideTest {
         assertThat(story.await(onFirst.hawser().resolveAsync(before.id()))).isInstanceOf(Resolution.Committed.class);
         assertThat(commit(onFirst, "share0", TransactionOptions.DEFAULT.withId(unused))
                         .time())
-                .isBetween(before.time(), 31 * DAY_MICROS);
+                .isBetween(before.time(), DAY_MICROS);
         commit(onSecond, "share1");
     }
 
     @Test
     void anIdFromASideThatHasLeaptIsUnknownOnTheOtherUntilTheSplitEnds() {
         story.passMillis(2_000);
-        Set<String> hosts = first.stream().map(SimulatedServer::host).collect(Collectors.toSet());
-        Runnable heal = story.cluster
-                .network()
-                .partition(hosts::contains, host -> SimulatedServer.isServer(host) && !hosts.contains(host));
-        second.get(0).cutPower();
-        second.get(0).shiftTimeOfDay(DAY_MICROS);
-        start(second.subList(0, 1));
-        commit(onSecond, "share1");
-        TransactionId id = commit(onSecond, "share1").id();
+        Runnable heal = split();
+        story.cluster.jumpClock(second.get(0).process(), DAY_MICROS);
+        story.passMillis(1_000);
+        TransactionId id = onSecond.hawser().newTransactionId();
 
         var inSplit = onFirst.hawser().resolveAsync(id);
         story.passMillis(30_000);
         assertThat(inSplit).isCompletedWithValueMatching(Resolution.Unknown.class::isInstance);
         heal.run();
         story.passMillis(5_000);
-        assertThat(story.await(onFirst.hawser().resolveAsync(id))).isInstanceOf(Resolution.Committed.class);
+        assertThat(story.await(onFirst.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
     }
 
-    @Test
-    void aStoreThatSeesTheOthersIgnoresItsTimeOfDay() {
-        story.passMillis(2_000);
-        first.get(0).cutPower();
-        first.get(0).shiftTimeOfDay(DAY_MICROS);
+    private Runnable split() {
+        Set<String> hosts = first.stream().map(SimulatedServer::host).collect(Collectors.toSet());
+        return story.cluster
+                .network()
+                .partition(hosts::contains, host -> SimulatedServer.isServer(host) && !hosts.contains(host));
+    }
 
-        start(first);
-
-        assertThat(commit(onFirst, "share0").time()).isLessThan(DAY_MICROS);
+    private void assertRefused(SimulatedClient client, String share) {
+        Outcome<?> outcome = story.cluster.await(
+                client.hawser().runAsync(tx -> client.share(share).counter("n").add(tx, 1)),
+                Micros.ofSeconds(11),
+                "the call ends by its deadline");
+        assertThat(outcome).isInstanceOf(Outcome.Refused.class);
     }
 
     private void loseFirstHalf() {

@@ -1,0 +1,86 @@
+package dev.hawser.server;
+
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.StoreSet;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.SingleFlight;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the {@link StoreSet} follow the layout, one store at a time. Only the directory's leader does this. All that must last is in the
+ * logs, so the next leader finishes a change that is half done. It runs on the control loop.
+ */
+final class StoreChanges {
+    /** Gateways get this long to hear of a change before the groups turn back their attempts. Only latency rests on it. */
+    private static final int NOTICE_TICKS = 5;
+
+    private final Control control;
+    private final Courier courier;
+    private final SingleFlight submitting = new SingleFlight();
+    private int version;
+    private long microsInVersion;
+    private @Nullable GroupPoll poll;
+
+    StoreChanges(Control control, Courier courier) {
+        this.control = control;
+        this.courier = courier;
+    }
+
+    void tick(boolean leadsDirectory) {
+        Directory directory = control.copy().latest();
+        if (directory == null) {
+            return;
+        }
+        Layout layout = directory.layout();
+        if (layout.storeSet().version() != version) {
+            version = layout.storeSet().version();
+            microsInVersion = 0;
+            poll = null;
+        }
+        microsInVersion += control.paths().silence().tickMicros();
+        if (leadsDirectory && layout.storeSet().isChanging()) {
+            finishChange(layout.groupCount());
+        } else if (leadsDirectory) {
+            beginChange(layout);
+        }
+    }
+
+    void take(ToServer.HighestTime answer) {
+        if (poll != null) {
+            poll.take(answer);
+        }
+    }
+
+    private void beginChange(Layout layout) {
+        List<Integer> next = layout.nextStores(control.paths()::isUp);
+        // One group has members only for an order to grow, which is given the time that it may take.
+        boolean awaitsGrowth =
+                next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
+        if (version == 0 || (!next.equals(layout.storeSet().members()) && !awaitsGrowth)) {
+            submit(new Command.ChangeStores(version, next));
+        }
+    }
+
+    private void finishChange(int groups) {
+        if (microsInVersion < control.paths().silence().microsOf(NOTICE_TICKS)) {
+            return;
+        }
+        if (poll == null) {
+            poll = new GroupPoll(control, courier, version);
+        }
+        if (poll.hasHeard(groups)) {
+            submit(new Command.SettleStores(version, groups, poll.highest()));
+        } else {
+            poll.ask(groups);
+        }
+    }
+
+    private void submit(Command command) {
+        submitting.run(answer -> control.client().submit(command, answer));
+    }
+}
