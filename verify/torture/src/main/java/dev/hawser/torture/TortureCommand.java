@@ -80,7 +80,8 @@ public final class TortureCommand implements Callable<Integer> {
         diary.note("seed %d: %d servers, %d replicas and %d clients in %s"
                 .formatted(load.seed(), serverCount, replicas, load.clients(), folder));
         if (zones != 0 && 2 * ((serverCount + zones - 1) / zones) >= serverCount) {
-            throw new IllegalArgumentException("--zones must leave a majority of the servers when any one zone is lost");
+            throw new IllegalArgumentException(
+                    "--zones must leave a majority of the servers when any one zone is lost");
         }
         var shape = new LocalRun.Shape(serverCount, replicas, zones, changes);
         new LocalRun(folder.resolve("cluster"), shape, options.duration, load, diary).perform();

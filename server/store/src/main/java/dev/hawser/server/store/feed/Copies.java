@@ -259,7 +259,7 @@ public final class Copies {
 
         private ToHub.CopyChunk cut(Key from) {
             Version version = frozen != null ? frozen : present();
-            if (frozen == null && keysLeft <= 0 && mayFreeze(version.heldBytes)) {
+            if (frozen == null && keysLeft <= 0 && isNextToFreeze() && mayFreeze(version.heldBytes)) {
                 frozen = version;
             }
             ShareCopy.Stretch stretch = version.share.stretchFrom(from, chunkBytes());
@@ -275,6 +275,17 @@ public final class Copies {
                     version.index,
                     from,
                     Slice.of(stretch.chunk()));
+        }
+
+        /** The oldest goes first, or one hub could lose every turn. One that has fallen silent holds nobody up. */
+        private boolean isNextToFreeze() {
+            long sinceMicros = context.nowMicros() - context.paths().silence().redialMicros();
+            return open.values().stream()
+                    .takeWhile(copy -> !copy.equals(this))
+                    .noneMatch(copy -> copy instanceof HubCopy older
+                            && older.frozen == null
+                            && older.keysLeft <= 0
+                            && older.askedAtMicros >= sinceMicros);
         }
 
         private Version present() {
