@@ -1,5 +1,11 @@
 package dev.hawser.simulation.acts;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
+import java.util.HashMap;
+import java.util.Map;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -32,7 +38,10 @@ public final class Relay {
     private final Dice dice;
     private final List<Runner> runners = new ArrayList<>();
 
-    private record Runner(SimulatedClient client, SimulatedServer gateway, String share) {}
+    /** The server that was last sent an attempt on each share, by its id. */
+private final Map<Integer, Integer> leaders = new HashMap<>();
+
+private record Runner(SimulatedClient client, SimulatedServer gateway, String share) {}
 
     public Relay(Stage stage) {
         this.stage = stage;
@@ -42,6 +51,12 @@ public final class Relay {
 
     public void play() {
         stage.timeline().note(() -> "act: a relay");
+        Wiretap.lose(cluster, (to, message) -> {
+            if (message instanceof ToGroup.Validate validate) {
+                validate.attempt().parts().forEach(part -> leaders.put(part.share(), to.server()));
+            }
+            return false;
+        });
         List<SimulatedServer> gateways = cluster.gateways();
         var operator = Operator.changingStores(cluster, dice.fork(), stage::planShares);
         SimulatedServer stale = cluster.addServer(false, true);
@@ -73,22 +88,38 @@ public final class Relay {
 
     private void handOver(Runner first, Runner second) {
         boolean isFirstApart = dice.chance(0.5);
-        List<String> apart = new ArrayList<>(List.of((isFirstApart ? first : second).gateway.host()));
-        dice.some(dice.between(1, (cluster.stores().size() + 1) / 2), cluster.stores())
-                .forEach(store -> apart.add(store.host()));
-        Runnable mend = cluster.network()
-                .partition(apart::contains, host -> SimulatedServer.isServer(host) && !apart.contains(host));
+        Set<Integer> apart = serversOf(isFirstApart ? first : second);
+        List<Runnable> held = new ArrayList<>();
+        Runnable mend = cluster.meshes().tap((from, to, parcel) -> {
+            boolean crosses = apart.contains(from) != apart.contains(to.server());
+            if (crosses) {
+                held.add(() -> cluster.meshes().deliverLate(from, to, parcel));
+            }
+            return !crosses;
+        });
         long leapMicros = dice.scaled(Micros.ofMillis(30), Micros.ofMillis(300));
         cluster.servers().stream()
-                .filter(server -> apart.contains(server.host()) == isFirstApart)
+                .filter(server -> apart.contains(server.id()) == isFirstApart)
                 .forEach(server -> cluster.jumpClock(server.process(), leapMicros));
 
         finish(start(first));
         CompletableFuture<?> chase = start(second);
         stage.timeline().runUntil(chase::isDone, Micros.ofMillis(30));
         mend.run();
+held.forEach(Runnable::run);
         finish(chase);
         stage.timeline().runFor(dice.between(0, 400_000));
+    }
+
+    /** Returns the runner's gateway, the leader of its share, and at times another store. */
+    private Set<Integer> serversOf(Runner runner) {
+        ShareEntry share = runner.gateway.catalog().share(runner.share);
+        Set<Integer> servers = new HashSet<>(List.of(runner.gateway.id()));
+        servers.add(leaders.getOrDefault(share == null ? 0 : share.id(), runner.gateway.id()));
+        if (dice.chance(0.3)) {
+            servers.add(dice.pick(cluster.stores()).id());
+        }
+        return servers;
     }
 
     private CompletableFuture<?> start(Runner runner) {
