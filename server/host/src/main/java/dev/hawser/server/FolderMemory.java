@@ -26,7 +26,7 @@ public record FolderMemory(long time, long trustedAt, List<Heard> stores, List<P
         var unused = new ManualLoop();
         WitnessFile.Memory memory = new WitnessFile(disk, unused).load();
         return new FolderMemory(
-                new ClockFile(disk, unused).load().time(),
+                new ClockFile(disk, unused).load(),
                 memory.trustedAt(),
                 memory.heardByStore().entrySet().stream()
                         .map(heard -> new Heard(

@@ -1,13 +1,9 @@
 package dev.hawser.simulation.acts;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.hawser.server.directory.ShareEntry;
-import dev.hawser.server.peers.ToGroup;
-import java.util.HashMap;
-import java.util.Map;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -17,7 +13,11 @@ import dev.hawser.simulation.workload.Plan;
 import dev.hawser.simulation.world.Dice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,9 +39,9 @@ public final class Relay {
     private final List<Runner> runners = new ArrayList<>();
 
     /** The server that was last sent an attempt on each share, by its id. */
-private final Map<Integer, Integer> leaders = new HashMap<>();
+    private final Map<Integer, Integer> leaders = new HashMap<>();
 
-private record Runner(SimulatedClient client, SimulatedServer gateway, String share) {}
+    private record Runner(SimulatedClient client, SimulatedServer gateway, String share) {}
 
     public Relay(Stage stage) {
         this.stage = stage;
@@ -106,7 +106,7 @@ private record Runner(SimulatedClient client, SimulatedServer gateway, String sh
         CompletableFuture<?> chase = start(second);
         stage.timeline().runUntil(chase::isDone, Micros.ofMillis(30));
         mend.run();
-held.forEach(Runnable::run);
+        held.forEach(Runnable::run);
         finish(chase);
         stage.timeline().runFor(dice.between(0, 400_000));
     }
