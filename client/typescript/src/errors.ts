@@ -123,7 +123,7 @@ export class InDoubtError extends HawserError {
   }
 }
 
-/** A stored object or key cannot be read, or a collection holds another type of key than it was opened with. */
+/** A stored object or key cannot be read, a collection holds another type of key than it was opened with, or a write could lose a field or its type. */
 export class MappingError extends HawserError {
   override name = 'MappingError';
 
@@ -131,8 +131,9 @@ export class MappingError extends HawserError {
     readonly share: string,
     readonly key: string,
     cause: unknown,
+    action: 'read' | 'write' = 'read',
   ) {
-    super(`Cannot read ${share}:${key}. ${cause instanceof Error ? cause.message : cause}`, { cause });
+    super(`Cannot ${action} ${share}:${key}. ${cause instanceof Error ? cause.message : cause}`, { cause });
   }
 }
 

@@ -38,6 +38,7 @@ export type { Share } from './share.js';
 export type { LongRunning, TransactionOptions } from './transaction/calls.js';
 export type { Transaction } from './transaction/draft.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
+export type { Shape } from './values/shape.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
 export type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
 export type { Unsubscribe } from './watch/listeners.js';

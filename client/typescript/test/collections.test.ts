@@ -55,14 +55,14 @@ test('both clients share sealed types, and keys that are records', async () => {
   expect(await cluster.ask('check-jobs')).toBe('{Shift[day=2027-01-05, crane=300]=Pause[minutes=5]}');
 });
 
-test('a put keeps the fields that it does not name, and removes those that it names with null', async () => {
+test('a put that lacks a stored field is refused, and one that names it with null removes it', async () => {
   const { hawser, share } = await start('versions');
   const newer = share.map<{ status: string; seal: string; note: string }>('boxes');
   const older = share.map<{ status: string; note?: string | null }>('boxes');
   await hawser.transact((tx) => newer.put(tx, 'a', { status: 'in', seal: 'S1', note: 'dented' }));
 
-  await hawser.transact((tx) => older.put(tx, 'a', { status: 'out' }));
-  await hawser.transact((tx) => older.put(tx, 'a', { status: older.require(tx, 'a').status, note: null }));
+  await expect(hawser.transact((tx) => older.put(tx, 'a', { status: 'out', note: null }))).rejects.toThrow("'seal'");
+  await hawser.transact((tx) => older.put(tx, 'a', { ...older.require(tx, 'a'), status: 'out', note: null }));
 
   expect(newer.get(hawser.snapshot(), 'a')).toEqual({ status: 'out', seal: 'S1' });
 });
@@ -99,7 +99,7 @@ test('a record may have a field with the empty name', async () => {
       { '': 3, a: 1 },
       { '': 3, a: 1 },
     ],
-    [{ a: null }, { '': 3 }],
+    [{ '': 3, a: null }, { '': 3 }],
     [{ '': null, b: 2 }, { b: 2 }],
   ];
   for (const [edit, result] of steps) {

@@ -1,8 +1,19 @@
+import { runInNewContext } from 'node:vm';
+import { ref } from '@vue/reactivity';
 import { describe, expect, test } from 'vitest';
-import type { SharedMap, Transaction } from '../src/index.js';
-import { writeFields } from '../src/kernel/fields.js';
-import { decodeValue, encodeOver, encodeValue, recordOf } from '../src/values/values.js';
+import {
+  Decimal,
+  Duration,
+  Instant,
+  MappingError,
+  Opaque,
+  type Shape,
+  type SharedMap,
+  type Transaction,
+  Uuid,
+} from '../src/index.js';
 import { useCluster } from './support/cluster.js';
+import { LocalShare } from './support/local-share.js';
 
 // An old program edits objects in which a newer one has stored a field that the old one does not know.
 const cluster = useCluster('plain');
@@ -27,165 +38,338 @@ async function race(share: string, before: unknown, newer: unknown, edit: Edit) 
   return { failure: await ending, stored: await other.transact((tx) => boxes.get(tx, 'a')) };
 }
 
+const refusal = { name: 'MappingError', message: expect.stringContaining("'hazard'") };
+
 test.for<[string, (cargo: object) => unknown]>([
+  ['flat', (cargo) => cargo],
   ['record', (cargo) => ({ cargo })],
   ['nested-map', (cargo) => ({ holds: new Map([['aft', cargo]]) })],
   ['map', (cargo) => new Map([['aft', cargo]])],
-])('a put keeps a nested field that is stored after its snapshot: %s', async ([name, around]) => {
-  const edit: Edit = (tx, boxes) => boxes.put(tx, 'a', around(heavy));
-  const { stored } = await race(name, around(light), around(explosive(light)), edit);
-
-  expect(stored).toEqual(around(explosive(heavy)));
-});
-
-test('an update keeps the nested fields that it does not name', async () => {
-  const edit: Edit = (tx, boxes) => boxes.update(tx, 'a', { set: { cargo: heavy } });
-  const { stored } = await race('update', { cargo: light }, { cargo: explosive(light) }, edit);
-
-  expect(stored).toEqual({ cargo: explosive(heavy) });
-});
-
-test.for<[string, (cargo: object) => unknown]>([
+  ['map-key', (cargo) => new Map([[cargo, 'aft']])],
   ['nested-list', (cargo) => ({ parcels: [cargo] })],
   ['nested-set', (cargo) => ({ parcels: new Set([cargo]) })],
   ['deep', (cargo) => ({ parcels: [{ parts: [{ cargo }] }] })],
   ['list', (cargo) => [cargo]],
-])('an element that is rebuilt without one of its fields is refused: %s', async ([name, around]) => {
+])('a put that lacks a field which is stored after its snapshot is refused: %s', async ([name, around]) => {
   const edit: Edit = (tx, boxes) => boxes.put(tx, 'a', around(heavy));
-  const { failure, stored } = await race(name, around(light), around(explosive(light)), edit);
 
-  expect(failure).toMatchObject({ name: 'TypeError', message: expect.stringContaining("'hazard'") });
-  expect(stored).toEqual(around(explosive(light)));
+  expect(await race(name, around(light), around(explosive(light)), edit)).toMatchObject({
+    failure: refusal,
+    stored: around(explosive(light)),
+  });
 });
 
-test('elements can be copied, added and dropped, and a field can be removed by name', async () => {
+test('so is an update', async () => {
+  const edit: Edit = (tx, boxes) => boxes.update(tx, 'a', { set: { cargo: heavy } });
+
+  expect(await race('update', { cargo: light }, { cargo: explosive(light) }, edit)).toMatchObject({
+    failure: refusal,
+    stored: { cargo: explosive(light) },
+  });
+});
+
+test('a refusal that rests on a stale copy does not stand', async () => {
+  const edit: Edit = (tx, boxes) => {
+    boxes.delete(tx, 'a');
+    boxes.put(tx, 'b', heavy);
+  };
+
+  expect(await race('stale', explosive(light), light, edit)).toEqual({ failure: undefined, stored: undefined });
+});
+
+test("a connection, a share, its collections and a snapshot work inside Vue's refs", async () => {
   const hawser = await cluster.connect();
-  const boxes = (await hawser.create('elements')).map<{ parcels: object[] }>('boxes');
-  const change = (edit: (parcels: object[]) => object[]) =>
-    hawser.transact((tx) => {
-      boxes.put(tx, 'a', { parcels: edit(boxes.get(tx, 'a')?.parcels ?? []) });
-      return boxes.require(tx, 'a').parcels;
-    });
+  const share = await hawser.create('vue');
+  const boxes = share.map<object>('boxes');
+  const handles = [
+    hawser,
+    share,
+    boxes,
+    boxes.index(String),
+    share.list('a'),
+    share.queue('a'),
+    share.set('a'),
+    share.counter('a'),
+    hawser.snapshot(),
+  ];
 
-  await change(() => [explosive(light), explosive({ kg: 3 })]);
-  await change((parcels) => [...parcels, heavy]);
-  await change((parcels) => parcels.slice(1));
-  expect(await change(([first, second]) => [{ ...first, kg: 4 }, second!])).toEqual([explosive({ kg: 4 }), heavy]);
-  expect(await change(([, second]) => [{ kg: 5, hazard: null }, second!])).toEqual([{ kg: 5 }, heavy]);
+  for (const handle of handles) expect(ref(handle).value).toBe(handle);
 });
 
-describe('with two parcels, of which the first has fields that this program does not know', () => {
-  interface Parcel {
-    kg: number;
-    cargo?: object;
-  }
-  const stored = () => ({ lid: explosive(light), parcels: [explosive({ kg: 1, cargo: explosive(light) }), heavy] });
-  type Box = { lid: object; parcels: Parcel[] };
+function storing(values: Record<string, unknown>) {
+  const local = new LocalShare();
+  const boxes: Boxes = local.share.map('boxes');
+  local.run((tx) => Object.entries(values).forEach(([key, value]) => boxes.overwrite(tx, key, value)));
+  return { local, boxes, stored: () => Object.fromEntries(boxes.scan(local.snapshot)) };
+}
 
-  async function edit(share: string, change: (box: Box) => unknown, how: 'put' | 'overwrite' = 'put') {
+describe('without a shape', () => {
+  test('a flat record that was built is put without reading its key', () => {
+    const { local, boxes } = storing({ a: light });
+
+    expect(local.run((tx) => boxes.put(tx, 'a', heavy)).parts()).toMatchObject([
+      { reads: [], writes: [{ kind: 'replace' }] },
+    ]);
+  });
+
+  test('elements can be copied, added and dropped, and a field can be removed by name', () => {
+    const { local, boxes } = storing({ a: { parcels: [explosive(light), explosive({ kg: 3 })] } });
+    const typed = boxes as SharedMap<string, { parcels: object[] }>;
+    const change = (edit: (parcels: object[]) => object[]) => {
+      local.run((tx) => typed.put(tx, 'a', { parcels: edit(typed.require(tx, 'a').parcels) }));
+      return typed.require(local.snapshot, 'a').parcels;
+    };
+
+    change((parcels) => [...parcels, heavy]);
+    change((parcels) => parcels.slice(1));
+    expect(change(([first, second]) => [{ ...first, kg: 4 }, second!])).toEqual([explosive({ kg: 4 }), heavy]);
+    expect(change(([, second]) => [{ kg: 5, hazard: null }, second!])).toEqual([{ kg: 5 }, heavy]);
+  });
+
+  test.for<[string, unknown, (read: object) => unknown]>([
+    ['in another list', { waiting: [explosive(light)], done: [] }, () => ({ waiting: [], done: [light] })],
+    [
+      'there, with a new field',
+      { waiting: [explosive(light)], done: [] },
+      () => ({ waiting: [], done: [{ kg: 1, at: 5 }] }),
+    ],
+    ['inside a record that was read', { lid: explosive(light) }, (box) => Object.assign(box, { lid: heavy })],
+    ['beside a copy of another', [explosive(light), explosive(heavy)], () => [explosive({ kg: 3 }), { kg: 4 }]],
+    [
+      'beside a copy and a drop',
+      [explosive(light), explosive(heavy), { kg: 9 }],
+      () => [explosive({ kg: 3 }), { kg: 4 }],
+    ],
+    ['in the place of its holder', { id: 1, parcels: [explosive({ id: 2 })] }, () => ({ id: 2, parcels: null })],
+  ])('an element that is rebuilt is refused: %s', ([, before, edit]) => {
+    const { local, boxes } = storing({ a: before });
+
+    expect(() => local.run((tx) => boxes.put(tx, 'a', edit(boxes.require(tx, 'a') as object)))).toThrow("'hazard'");
+  });
+
+  test('an element that was read elsewhere does not vouch for one that is rebuilt', () => {
+    const { local, boxes } = storing({ a: [explosive(light)], b: explosive(heavy) });
+
+    expect(() => local.run((tx) => boxes.put(tx, 'a', [{ kg: 3 }, boxes.get(tx, 'b')]))).toThrow("'hazard'");
+  });
+
+  test('nor does a copy in an archive', () => {
+    const { local, boxes } = storing({ a: explosive(light) });
+    const edit = (tx: Transaction) => {
+      local.share.queue('history').append(tx, boxes.get(tx, 'a'));
+      boxes.put(tx, 'a', heavy);
+    };
+
+    expect(() => local.run(edit)).toThrow("'hazard'");
+  });
+
+  test('a job that is rebuilt at the end of its queue is refused', () => {
+    const local = new LocalShare();
+    const jobs = local.share.queue<{ kg: number }>('jobs');
+    local.run((tx) => jobs.append(tx, explosive(light) as never));
+
+    expect(() => local.run((tx) => jobs.append(tx, { kg: jobs.take(tx).kg + 1 }))).toThrow("'hazard'");
+  });
+
+  test('a working copy can be saved again and again, and then beside a new element', () => {
+    const { local, boxes, stored } = storing({ a: [explosive(light)] });
+    const parcels = stored().a as { kg: number }[];
+
+    for (let kg = 2; kg < 30; kg++) {
+      parcels[0]!.kg = kg;
+      local.run((tx) => boxes.put(tx, 'a', kg < 29 ? parcels : [...parcels, light]));
+    }
+
+    expect(stored()).toEqual({ a: [explosive({ kg: 29 }), light] });
+  });
+
+  test('unlike records can be edited together by spreading, and a line can be dropped from an order with an id', () => {
+    const order = { id: 1, state: 'new', lines: [{ id: 1, kg: 2 }] };
+    const { local, boxes, stored } = storing({ a: explosive(order), b: order });
+
+    local.run((tx) =>
+      boxes.scan(tx).forEach((old, key) => boxes.put(tx, key, { ...(old as object), state: 'void', lines: [] })),
+    );
+
+    expect(stored()).toEqual({
+      a: explosive({ id: 1, state: 'void', lines: [] }),
+      b: { id: 1, state: 'void', lines: [] },
+    });
+  });
+
+  test('overwrite keeps and refuses nothing', () => {
+    const { local, boxes, stored } = storing({ a: explosive({ lid: explosive(light), at: new Instant(1) }) });
+
+    local.run((tx) => boxes.overwrite(tx, 'a', { lid: heavy, at: 'noon' }));
+
+    expect(stored()).toEqual({ a: { lid: heavy, at: 'noon' } });
+  });
+
+  test('the work of checking a list does not grow with the square of its length', () => {
+    let looks = 0;
+    const counted = (record: object) => new Proxy(record, { ownKeys: (target) => (looks++, Reflect.ownKeys(target)) });
+    const parcels = (firstKg: number) => Array.from({ length: 500 }, (_, i) => ({ kg: firstKg + i }));
+    const { local, boxes } = storing({ a: parcels(0) });
+
+    local.run((tx) => boxes.put(tx, 'a', parcels(1000).map(counted)));
+
+    expect(looks).toBeLessThan(50 * 500);
+  });
+
+  // Kotlin reads a missing field as its default, so a stored null is another value.
+  test('a copy keeps the nulls that are stored in it, or is refused', () => {
+    const { local, boxes, stored } = storing({ a: { seal: { note: new Opaque(Uint8Array.of(0)) } } });
+    const box = stored().a as object;
+
+    local.run((tx) => boxes.put(tx, 'a', { ...structuredClone(box), kg: 2, owner: null }));
+    local.run((tx) => boxes.put(tx, 'b', ref(box).value));
+
+    expect(stored()).toEqual({ a: { seal: { note: null }, kg: 2 }, b: { seal: { note: null } } });
+    const move = (tx: Transaction) => {
+      boxes.put(tx, 'c', structuredClone(box));
+      boxes.delete(tx, 'b');
+    };
+    expect(() => local.run(move)).toThrow("'note'");
+  });
+
+  test('a map with two keys of the same content is refused', () => {
+    expect(() =>
+      storing({
+        a: new Map([
+          [light, 1],
+          [{ ...light }, 2],
+        ]),
+      }),
+    ).toThrow('two keys');
+  });
+});
+
+describe('a copy of typed values', () => {
+  const typed = {
+    id: new Uuid('123e4567-e89b-12d3-a456-426614174000'),
+    eta: new Instant(5, 6),
+    stay: new Duration(7),
+    fee: new Decimal('12.50'),
+    bytes: Uint8Array.of(1),
+    tags: new Set([new Instant(1)]),
+    seals: new Map([['door', new Decimal('1.0')]]),
+  };
+  const safeInJson = { next: new LocalShare().share.map('boxes').ref('b'), newer: new Opaque(Uint8Array.of(0x7f, 1)) };
+
+  test('keeps their types in a clone and in a proxy, under any key', () => {
+    const all = { ...typed, ...safeInJson };
+    const { local, boxes, stored } = storing({ a: all });
+
+    local.run((tx) => {
+      boxes.put(tx, 'a', structuredClone(all));
+      boxes.put(tx, 'b', ref(structuredClone(all)).value);
+      boxes.put(tx, 'c', structuredClone(typed.eta));
+      boxes.put(tx, 'd', JSON.parse(JSON.stringify(safeInJson)));
+    });
+
+    expect(stored()).toStrictEqual({ a: all, b: all, c: typed.eta, d: safeInJson });
+  });
+
+  test('is refused after JSON also in an empty collection, with another field', () => {
+    const { local, boxes } = storing({ a: { eta: typed.eta } });
+    const copy = (tx: Transaction) => ({ ...JSON.parse(JSON.stringify(boxes.get(tx, 'a'))), note: 'copied' });
+
+    expect(() => local.run((tx) => local.share.map('ship').put(tx, 'a', copy(tx)))).toThrow('Keep the type');
+  });
+
+  test('keeps their types if it comes from another realm', () => {
+    const foreign = runInNewContext(
+      '({ at: new Date(1000), tags: new Set([[1]]), seals: new Map([[1, {}]]), bytes: Uint8Array.of(1) })',
+    );
+
+    expect(storing({ a: foreign }).stored().a).toStrictEqual({
+      at: new Instant(1),
+      tags: new Set([[1]]),
+      seals: new Map([[1, {}]]),
+      bytes: Uint8Array.of(1),
+    });
+  });
+
+  test.for(Object.entries(typed))('is refused after JSON has changed the type of %s', ([name, value]) => {
+    const { local, boxes } = storing({ a: { [name]: value } });
+    const copy = JSON.parse(JSON.stringify({ [name]: value }));
+
+    for (const key of ['a', 'new']) expect(() => local.run((tx) => boxes.put(tx, key, copy))).toThrow('Keep the type');
+    expect(() => local.run((tx) => boxes.update(tx, 'a', { set: copy }))).toThrow('Keep the type');
+  });
+});
+
+describe('with a shape', () => {
+  interface Call {
+    fee: number;
+    note?: string;
+  }
+  const CALL: Shape<Call> = { fee: 'number', note: 'string' };
+
+  function calling(values: Record<string, unknown>) {
+    const { local, stored } = storing(values);
+    return { local, stored, calls: local.share.map<Call>('boxes').withShape(CALL) };
+  }
+
+  test('a built record may leave out its fields, but no others, even where it is only a copy', () => {
+    const { local, calls, stored } = calling({ a: { fee: 1, note: 'late' }, b: explosive({ fee: 2 }) });
+
+    local.run((tx) => calls.put(tx, 'a', { fee: 3 }));
+
+    expect(stored().a).toEqual({ fee: 3 });
+    expect(() => local.run((tx) => calls.put(tx, 'c', { fee: calls.require(tx, 'b').fee }))).toThrow("'hazard'");
+  });
+
+  test('a widened number is read as a number, and stays a decimal with its scale', () => {
+    const { local, calls, stored } = calling({ a: { fee: new Decimal('12.50') } });
+    const call = calls.require(local.snapshot, 'a');
+    expect(call.fee).toBe(12.5);
+
+    local.run((tx) => calls.put(tx, 'b', call));
+    local.run((tx) => calls.put(tx, 'c', { ...calls.require(tx, 'a') }));
+    local.run((tx) => calls.update(tx, 'a', { set: { fee: 0.25 } }));
+
+    expect(Object.values(stored())).toEqual(['0.25', '12.50', '12.50'].map((text) => ({ fee: new Decimal(text) })));
+  });
+
+  test('a number that could be either of two stored decimals is refused', () => {
+    const { local, calls } = calling({ a: { fee: new Decimal('5.0') }, b: { fee: new Decimal('5.00') } });
+
+    expect(() => local.run((tx) => calls.put(tx, 'a', { ...calls.require(tx, 'b') }))).toThrow('could be the stored');
+  });
+
+  test('a guard on a widened number holds', async () => {
     const hawser = await cluster.connect();
-    const boxes: Boxes = (await hawser.create(share)).map('boxes');
-    await hawser.transact((tx) => boxes.put(tx, 'a', stored()));
-    return hawser.transact((tx) => {
-      const box = boxes.require(tx, 'a') as Box;
-      boxes[how](tx, 'a', change(box) ?? box);
-      return boxes.require(tx, 'a');
+    const share = await hawser.create('widened');
+    const calls = share.map<Call>('calls').withShape(CALL);
+    await hawser.transact((tx) => share.map('calls').put(tx, 'a', { fee: new Decimal('12.50') }));
+
+    await hawser.transact((tx) => calls.update(tx, 'a', { set: { note: 'paid' }, onlyIf: { fee: 12.5 } }));
+
+    expect(calls.get(hawser.snapshot(), 'a')).toEqual({ fee: 12.5, note: 'paid' });
+  });
+
+  test('a value that does not fit is refused, when it is read and when it is written', () => {
+    const { local, calls } = calling({
+      a: { fee: 'free' },
+      b: { fee: new Decimal('9007199254740993') },
+      c: { fee: 2n ** 60n },
     });
-  }
-  const rebuild = (box: Box) => void (box.parcels = box.parcels.map(({ kg, cargo }) => ({ kg: kg + 1, cargo })));
 
-  test('an element that is rebuilt inside a record that was read is refused', async () => {
-    await expect(edit('in-read', rebuild)).rejects.toThrow("'hazard'");
+    for (const key of ['a', 'b', 'c']) expect(() => calls.get(local.snapshot, key)).toThrow(MappingError);
+    expect(() => local.run((tx) => calls.put(tx, 'd', { fee: '1' as never }))).toThrow("number at '/fee'");
+    // @ts-expect-error The compiler holds the shape to the type.
+    expect(() => calls.withShape({ fee: 'int', note: 'string' })).toThrow('is no shape');
   });
 
-  test('a record that is built inside one that was read is an edit of what that had', async () => {
-    expect(await edit('lid', (box) => void (box.lid = heavy))).toEqual({ ...stored(), lid: explosive(heavy) });
+  test('a job that is taken may share fields with its result, and a dictionary may lose keys', () => {
+    const { local, boxes, stored } = storing({});
+    type Job = { $type: 'Lift'; id: number; counts: Record<string, number> } | { $type: 'Pause'; id: number };
+    const jobs = local.share.queue<Job>('jobs').withShape({ $type: 'string', id: 'number', counts: 'any' });
+    local.run((tx) => jobs.append(tx, { $type: 'Lift', id: 1, counts: { a: 1, b: 2 } }));
+
+    local.run((tx) => boxes.put(tx, 'a', { id: jobs.take(tx).id, counts: { a: 1 } }));
+
+    expect(stored()).toEqual({ a: { id: 1, counts: { a: 1 } } });
   });
-
-  test('overwrite keeps and refuses nothing of it', async () => {
-    const box = await edit('overwritten', (box) => (rebuild(box), void (box.lid = heavy)), 'overwrite');
-
-    expect(box).toEqual({ lid: heavy, parcels: [{ kg: 2, cargo: explosive(light) }, { kg: 3 }] });
-  });
-
-  test('one that is changed in place can be put beside a new one', async () => {
-    const box = await edit('in-place', ({ parcels }) => ((parcels[0]!.kg = 7), { parcels: [...parcels, light] }));
-
-    expect(box).toMatchObject({ parcels: [explosive({ kg: 7 }), heavy, light] });
-  });
-
-  test('so can a copy, whose nested record was read', async () => {
-    const added = { kg: 8, cargo: heavy };
-    const box = await edit('copied', ({ parcels }) => ({ parcels: [{ ...parcels[0], kg: 7 }, parcels[1], added] }));
-
-    expect(box).toMatchObject({ parcels: [{ kg: 7, cargo: explosive(light) }, heavy, added] });
-  });
-});
-
-test('a copy of one element does not vouch for another that is rebuilt', () => {
-  const stored = encodeValue([explosive(light), explosive(heavy)]);
-
-  expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
-});
-
-test('nor does an element that may just have been dropped', () => {
-  const stored = encodeValue([explosive(light), explosive(heavy), { kg: 9 }]);
-
-  expect(() => encodeOver([explosive({ kg: 3 }), { kg: 4 }], stored)).toThrow("'hazard'");
-});
-
-test('nor does an element that was read elsewhere', () => {
-  const stored = encodeValue([explosive(light)]);
-  const another = decodeValue(encodeValue(explosive(heavy)));
-
-  expect(() => encodeOver([{ kg: 3 }, another], stored)).toThrow("'hazard'");
-});
-
-test('but a working copy can be saved again and again, and then beside a new element', () => {
-  let stored = encodeValue([explosive(light)]);
-  const parcels = decodeValue(stored) as { kg: number }[];
-
-  for (let kg = 2; kg < 30; kg++) {
-    parcels[0]!.kg = kg;
-    stored = encodeOver(kg < 29 ? parcels : [...parcels, light], stored);
-  }
-
-  expect(decodeValue(stored)).toEqual([explosive({ kg: 29 }), light]);
-});
-
-test('and a nested record of a copy can be replaced by one that was read elsewhere', () => {
-  const stored = encodeValue([{ cargo: explosive(light) }, { cargo: heavy }]);
-  const parcels = [{ cargo: decodeValue(encodeValue(explosive(heavy))) }, { cargo: { kg: 3 } }];
-
-  expect(decodeValue(encodeOver(parcels, stored))).toEqual(parcels);
-});
-
-// journal/bugs/an-element-is-rebuilt-in-another-list.md
-test.fails('an element that is rebuilt in another list does not lose a field in silence', () => {
-  const stored = encodeValue({ waiting: [explosive(light)], done: [] });
-
-  expect(() => encodeOver({ waiting: [], done: [light] }, stored)).toThrow("'hazard'");
-});
-
-test('the time to check a list does not grow with the square of its length', () => {
-  let looks = 0;
-  const counted = (record: object) =>
-    new Proxy(record, { getPrototypeOf: (target) => (looks++, Object.getPrototypeOf(target)) });
-  const parcels = (firstKg: number) => Array.from({ length: 500 }, (_, i) => ({ kg: firstKg + i }));
-
-  encodeOver(parcels(1000).map(counted), encodeValue(parcels(0)));
-
-  expect(looks).toBeLessThan(50 * 500);
-});
-
-// Kotlin reads a missing field as its default, so a stored null is another value.
-test('a copy of an element keeps the nulls that are stored in it', () => {
-  const record = (name: string, value: Uint8Array) => recordOf(writeFields(new Map([[name, value]])));
-  const listOf = (element: Uint8Array) => Uint8Array.of(0x07, element.length, ...element);
-  const stored = listOf(record('seal', record('note', encodeValue(null))));
-  const boxes = decodeValue(stored) as { seal: object }[];
-
-  const copies = boxes.map((box) => ({ seal: { ...box.seal }, kg: 2, owner: null }));
-
-  expect(decodeValue(encodeOver(copies, stored))).toEqual([{ seal: { note: null }, kg: 2 }]);
 });

@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import type { Hawser, ReadContext, Share, Transaction } from '../src/index.js';
+import { type Hawser, MappingError, type ReadContext, type Share, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 // Random transactions of an old and a new program are each played by the Java client or by this one, against one model.
@@ -89,8 +89,15 @@ class Model {
 
 const withoutNulls = (box: Box): Box => JSON.parse(JSON.stringify(box, (_, value) => value ?? undefined));
 
-function play(hawser: Hawser, share: Share, { steps }: Script): Promise<void> {
-  const [slots, queue, list] = [share.map<Value>('slots'), share.queue<Box>('queue'), share.list<Box>('list')];
+/** The old program declares no shape, and the new one turns the checks off, as its slots hold texts too. */
+function play(hawser: Hawser, share: Share, { isNew, steps }: Script): Promise<unknown> {
+  const declared = <C extends { withShape(shape: 'any'): C }>(collection: C) =>
+    isNew ? collection.withShape('any') : collection;
+  const [slots, queue, list] = [
+    declared(share.map<Value>('slots')),
+    declared(share.queue<Box>('queue')),
+    declared(share.list<Box>('list')),
+  ];
   const boxAt = (context: ReadContext, key: string) => [slots.get(context, key)].find(isBox);
   const earlier = hawser.snapshot().unchecked();
 
@@ -131,7 +138,9 @@ function play(hawser: Hawser, share: Share, { steps }: Script): Promise<void> {
         return put(key, list.get(tx, other));
     }
   }
-  return hawser.transact((tx) => steps.forEach((one) => step(tx, one)));
+  return hawser
+    .transact((tx) => steps.forEach((one) => step(tx, one)))
+    .catch((failure: unknown) => (failure instanceof MappingError ? 'refused' : Promise.reject(failure)));
 }
 
 test.for([1, 2, 3, 4])('both clients follow one model, from seed %i', async (seed) => {

@@ -1,11 +1,11 @@
 import { readFileSync } from 'node:fs';
 import { expect, test } from 'vitest';
 import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from '../src/index.js';
-import { bytesOfKey } from '../src/kernel/keys.js';
+import { bytesOfKey, keyOfBytes } from '../src/kernel/keys.js';
 import { narrowed } from '../src/kernel/writer.js';
 import { KEY_CODECS, type KeyCodec, type KeyTypes, Kind, prefixOf } from '../src/values/collection-keys.js';
 import { decodeObject, encodeObject } from '../src/values/objects.js';
-import { decodeValue, encodeOver, encodeValue } from '../src/values/values.js';
+import { decodeValue, encodeValue } from '../src/values/values.js';
 
 type Described = Record<string, any>;
 type KeyVector = { collection: string; kind: string; key: any; hex?: string };
@@ -54,8 +54,8 @@ function keyOf({ collection, kind, key }: KeyVector): string {
 
 test.for(vectors.values)('the value $name has the bytes that Java gives it', (vector) => {
   // A negative zero is written as one only over one.
-  const stored = vector.name === 'negative zero' ? unhex(vector.hex) : undefined;
-  expect(hex(encodeOver(build(vector.value), stored))).toBe(vector.hex);
+  const formsAt = () => (vector.name === 'negative zero' ? [keyOfBytes(unhex(vector.hex))] : []);
+  expect(hex(encodeValue(build(vector.value), undefined, { formsAt, onRecord() {} }))).toBe(vector.hex);
   expect(decodeValue(unhex(vector.hex))).toStrictEqual(build(vector.value));
 });
 

@@ -1,5 +1,6 @@
 import { expect, test } from 'vitest';
 import { Decimal, Duration, Instant, Uuid } from '../src/index.js';
+import { layoutOf } from '../src/values/shape.js';
 import { decodeValue, encodeValue } from '../src/values/values.js';
 
 test.each([
@@ -25,7 +26,6 @@ test('a number that has been widened to a decimal still adds up, or fails if it 
   for (const text of ['9007199254740993', '1E+400', '1E-400']) expect(() => widened(text) + 1).toThrow(RangeError);
 });
 
-// This is still open. See journal/bugs/a-widened-number-in-typescript.md.
-test.fails('a number that has been widened to a decimal is still strictly equal to itself', () => {
-  expect(widened('5')).toBe(5);
+test('with a shape, it is read as a number', () => {
+  expect(decodeValue(encodeValue(new Decimal('5')), layoutOf('number'))).toBe(5);
 });

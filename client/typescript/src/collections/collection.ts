@@ -1,21 +1,14 @@
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
-import { patched } from '../kernel/fields.js';
+import { patched, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
 import { type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
+import type { Site } from '../transaction/edits.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
-import {
-  decodeAt,
-  difference,
-  encodeObject,
-  encodePatch,
-  encodeReplacement,
-  PLAIN_FIELD,
-  withoutPlainValue,
-} from '../values/objects.js';
-import { isEdit, isRecord, TYPE_FIELD } from '../values/values.js';
+import { decodeAt, difference, namesIn, objectOf, patchOf, PLAIN_FIELD } from '../values/objects.js';
+import type { Layout } from '../values/shape.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -26,7 +19,7 @@ export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
 
 /**
  * Sets some fields of a record. The leader aborts if it is absent, or differs from `onlyIf`. The record is read only if a new
- * value holds an object that you built, which is an edit of the stored one, as for `put`.
+ * value holds an object that you built, which is checked as for `put`.
  */
 export interface Update<V> {
   readonly set: SomeFields<V>;
@@ -47,6 +40,8 @@ export abstract class SharedCollection extends Handle {
     identity: ShareIdentity,
     readonly name: string,
     kind: number,
+    /** @internal */
+    protected readonly layout?: Layout,
   ) {
     super();
     this.share = identity.name;
@@ -85,37 +80,96 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected decode<V>({ key, object }: Entry): V {
-    return decodeAt(this.share, key, object);
+    return decodeAt(this.share, key, object, this.layout);
+  }
+
+  /** Decodes a value that is handed to the program, which may build another from it. */
+  protected read<V>(context: ReadContext, entry: Entry): V {
+    const value = this.decode<V>(entry);
+    context.edits?.meet(this.#siteOf(context, entry.key), entry.object, 'read');
+    return value;
   }
 
   protected getObject<V>(context: ReadContext, key: Key): V | undefined {
     const object = this.reader(context).get(key);
-    return object && this.decode<V>({ key, object });
+    return object && this.read<V>(context, { key, object });
   }
 
   /** Writes a value by the rule of `SharedMap.put`. */
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
-    const writer = this.writer(tx);
-    if (!isEdit(value)) return writeWhole(writer, key, encodeObject(value));
-    if (!writer.hasRead(key) && isRecord(value) && !(PLAIN_FIELD in value || TYPE_FIELD in value) && isFlat(value)) {
-      // The leader merges a patch into the object as it then is, so fields that are stored after the snapshot are kept too.
-      const [stored, patch] = [writer.peek(key), encodePatch(value, withoutPlainValue())];
-      if (sameBytes(encodeObject(value, stored), patched(stored, patch)))
-        return writer.write({ kind: 'patch', key, object: patch });
+    const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
+    const stored = writer.peek(key);
+    if (stored) tx.edits.meet(site, stored, 'removed');
+    else this.#sample(tx, site);
+    const [encoded, built] = tx.edits.encode(site, value, 'put');
+    const object = objectOf(encoded);
+    const [first] = built;
+    if (
+      first?.at.path === '' &&
+      !first.names.has(PLAIN_FIELD) &&
+      !writer.hasRead(key) &&
+      writer.writesTo(key).length === 0
+    ) {
+      // Nested records come first, so none was built. The leader checks that the object has no other fields, so the key need not be read.
+      const patch = patchOf(encoded, [PLAIN_FIELD, ...first.names, ...(this.layout?.fields?.keys() ?? [])]);
+      if (!stored || sameBytes(object, patched(stored, patch)))
+        return writer.write({ kind: 'replace', key, object: patch });
     }
-    // The result rests on the stored value, even on its having nothing to keep, and so is only right if that is still there at commit.
-    writeWhole(writer, key, encodeObject(value, writer.get(key)));
+    // That nothing is lost rests on the stored object, and so holds only if that is still there at commit.
+    if (first) writer.getUnlessWritten(key);
+    writeWhole(writer, key, object);
   }
 
   protected overwriteObject(tx: Transaction, key: Key, value: unknown): void {
-    writeWhole(this.writer(tx), key, encodeReplacement(value));
+    writeWhole(this.writer(tx), key, objectOf(tx.edits.encode(this.#siteOf(tx, key), value, 'new')[0]));
+  }
+
+  protected appendObject(tx: Transaction, value: unknown): void {
+    const site = this.#siteOf(tx, this.prefix);
+    this.#sample(tx, site);
+    this.writer(tx).write({
+      kind: 'append',
+      key: this.prefix,
+      object: objectOf(tx.edits.encode(site, value, 'put')[0]),
+    });
+  }
+
+  protected deleteObject(tx: Transaction, key: Key): void {
+    const writer = this.writer(tx);
+    const stored = writer.peek(key);
+    if (stored) tx.edits.meet(this.#siteOf(tx, key), stored, 'removed');
+    writer.write({ kind: 'delete', key });
+  }
+
+  /** The keys under which the collection has its values. */
+  protected get valueRange(): KeyRange {
+    return this.range;
+  }
+
+  /** A value under a new key replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
+  #sample(tx: Transaction, site: Site): void {
+    const [sample] = tx.edits.wantsSampleOf(site) ? scan(site.reader.base.tree, this.valueRange, 1) : [];
+    if (sample) tx.edits.meet({ ...site, key: sample.key }, sample.object, 'sample');
+  }
+
+  #siteOf(context: ReadContext, key: Key): Site {
+    return { reader: this.reader(context), collection: this.name, layout: this.layout, key };
   }
 
   protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
     const writer = this.writer(tx);
-    const patch = encodePatch(set, new Map(), isFlat(set) ? undefined : writer.get(key));
-    guardUpdate(writer, key, onlyIf);
+    const patch = this.#patchFor(tx, key, set);
+    guardUpdate(writer, key, onlyIf, this.layout);
     writer.write({ kind: 'patchIfPresent', key, object: patch });
+  }
+
+  #patchFor(tx: Transaction, key: Key, set: object): Uint8Array {
+    const [writer, site, names] = [this.writer(tx), this.#siteOf(tx, key), namesIn(set)];
+    const replaced = [...readFields(writer.peek(key))].filter(([name]) => names.includes(name));
+    tx.edits.meet(site, writeFields(new Map(replaced)), 'removed');
+    const [encoded, built] = tx.edits.encode(site, set, 'patch');
+    if (built.length > 0) writer.getUnlessWritten(key);
+    return patchOf(encoded, names);
   }
 
   /** Keys of each type are stored apart, so a map or set that is opened with the wrong type would look empty. */
@@ -132,9 +186,6 @@ export abstract class SharedCollection extends Handle {
     return reader;
   }
 }
-
-/** Tells whether each field simply replaces the stored one, which the leader can do for a process that has not read that. */
-const isFlat = (record: object): boolean => !Object.values(record).some(isEdit);
 
 /** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
 function writeWhole(writer: ShareWriter, key: Key, object: Uint8Array): void {

@@ -1,9 +1,10 @@
 import { KeyOccupiedError } from '../errors.js';
 import { NO_BYTES, readFields } from '../kernel/fields.js';
-import { type Key, keyOfBytes, textOfKey, withPrefix } from '../kernel/keys.js';
+import { type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
+import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection, type Update } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -14,8 +15,13 @@ import type { ShareIdentity } from '../view/share-identity.js';
  */
 export class SharedList<V> extends SharedCollection {
   /** @internal */
-  constructor(share: ShareIdentity, name: string) {
-    super(share, name, Kind.list);
+  constructor(share: ShareIdentity, name: string, layout?: Layout) {
+    super(share, name, Kind.list, layout);
+  }
+
+  /** Returns the same list, with its values' type declared at run time, as for a map. */
+  withShape(shape: Shape<V>): SharedList<V> {
+    return new SharedList(this.identity, this.name, layoutOf(shape));
   }
 
   append(tx: Transaction, id: string, value: V): void {
@@ -41,7 +47,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   remove(tx: Transaction, id: string): void {
-    this.writer(tx).write({ kind: 'delete', key: this.#valueKey(id) });
+    this.deleteObject(tx, this.#valueKey(id));
     this.writer(tx).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
   }
 
@@ -56,7 +62,7 @@ export class SharedList<V> extends SharedCollection {
     return true;
   }
 
-  /** Is like `replace`, but keeps nothing of the old value, as `SharedMap.overwrite` does. */
+  /** Is like `replace`, for a value that is another thing than the old one, as `SharedMap.overwrite` is. */
   overwrite(tx: Transaction, id: string, value: V): boolean {
     if (!this.reader(tx).get(this.#valueKey(id))) return false;
     this.overwriteObject(tx, this.#valueKey(id), value);
@@ -77,13 +83,11 @@ export class SharedList<V> extends SharedCollection {
 
   /** Returns the values by id, in the list's order. */
   entries(context: ReadContext): Map<string, V> {
-    const objects = new Map(
-      this.stored(context, withPrefix(this.prefix + ListPart.values)).map(({ key, object }) => [key, object]),
-    );
+    const objects = new Map(this.stored(context, this.valueRange).map(({ key, object }) => [key, object]));
     const entries = new Map<string, V>();
     for (const id of this.ids(context)) {
       const object = objects.get(this.#valueKey(id));
-      if (object) entries.set(id, this.decode({ key: this.#valueKey(id), object }));
+      if (object) entries.set(id, this.read(context, { key: this.#valueKey(id), object }));
     }
     return entries;
   }
@@ -92,10 +96,14 @@ export class SharedList<V> extends SharedCollection {
     return this.ids(context).length;
   }
 
+  protected override get valueRange(): KeyRange {
+    return withPrefix(this.prefix + ListPart.values);
+  }
+
   #insert(tx: Transaction, id: string, value: V, where: Where, anchor: string): void {
     const place = this.#placing(id, where, anchor, false);
     const key = this.#valueKey(id);
-    if (this.reader(tx).get(key)) throw new KeyOccupiedError(this.share, describeKey(key));
+    if (this.writer(tx).getUnlessWritten(key)) throw new KeyOccupiedError(this.share, describeKey(key));
     this.putObject(tx, key, value);
     this.writer(tx).write(place);
   }

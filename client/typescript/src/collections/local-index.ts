@@ -1,18 +1,19 @@
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
-import { diff, get, type Tree } from '../kernel/tree.js';
+import { diff, type Entry, get, type Tree } from '../kernel/tree.js';
 import { describeKey } from '../values/collection-keys.js';
-import { decodeAt } from '../values/objects.js';
-import { encodeValue, isNull } from '../values/values.js';
+import { encodeContent, isNull } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import type { ReadContext } from '../view/snapshot.js';
 
 /** What an index needs of its map. */
-interface Source<K> {
+interface Source<K, V> {
   readonly share: string;
   readonly range: KeyRange;
   reader(context: ReadContext): ShareReader;
+  decode(entry: Entry): V;
+  read(context: ReadContext, entry: Entry): V;
   keyAt(stored: Key): K;
 }
 
@@ -24,7 +25,7 @@ interface Source<K> {
  * the two. So it costs nothing while unused, and agrees with any snapshot and with a transaction's own writes.
  */
 export class Index<A, K, V> extends Handle {
-  readonly #source: Source<K>;
+  readonly #source: Source<K, V>;
   readonly #attributeOf: (value: V) => A | null | undefined;
   readonly #keysByAttribute = new Map<string, Set<Key>>();
   readonly #attributeByKey = new Map<Key, string>();
@@ -32,7 +33,7 @@ export class Index<A, K, V> extends Handle {
   #indexed: Tree;
 
   /** @internal */
-  constructor(source: Source<K>, attributeOf: (value: V) => A | null | undefined) {
+  constructor(source: Source<K, V>, attributeOf: (value: V) => A | null | undefined) {
     super();
     this.#source = source;
     this.#attributeOf = attributeOf;
@@ -45,7 +46,7 @@ export class Index<A, K, V> extends Handle {
     return new Map(
       this.#keysWith(attribute)
         .sort()
-        .map((key) => this.#entry(reader, key)),
+        .map((key) => this.#entry(context, key)),
     );
   }
 
@@ -55,7 +56,7 @@ export class Index<A, K, V> extends Handle {
     const keys = this.#keysWith(attribute);
     if (keys.length > 0)
       return this.#entry(
-        reader,
+        context,
         keys.reduce((a, b) => (a < b ? a : b)),
       );
     reader.dependOn(this.#source.range);
@@ -72,8 +73,9 @@ export class Index<A, K, V> extends Handle {
     return [...(this.#keysByAttribute.get(contentOf(attribute)) ?? [])];
   }
 
-  #entry(reader: ShareReader, key: Key): [K, V] {
-    return [this.#source.keyAt(key), decodeAt(this.#source.share, key, reader.get(key)!)];
+  #entry(context: ReadContext, key: Key): [K, V] {
+    const object = this.#source.reader(context).get(key)!;
+    return [this.#source.keyAt(key), this.#source.read(context, { key, object })];
   }
 
   #moveTo(context: ReadContext): ShareReader {
@@ -93,7 +95,7 @@ export class Index<A, K, V> extends Handle {
   #add(key: Key, object: Uint8Array): void {
     const { share } = this.#source;
     try {
-      const attribute = this.#attributeOf(decodeAt(share, key, object));
+      const attribute = this.#attributeOf(this.#source.decode({ key, object }));
       if (isNull(attribute)) return;
       const content = contentOf(attribute);
       this.#attributeByKey.set(key, content);
@@ -114,4 +116,4 @@ export class Index<A, K, V> extends Handle {
   }
 }
 
-const contentOf = (attribute: unknown): string => keyOfBytes(encodeValue(attribute));
+const contentOf = (attribute: unknown): string => keyOfBytes(encodeContent(attribute));

@@ -1,9 +1,10 @@
 import { HawserError, KeyOccupiedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
-import { get } from '../kernel/tree.js';
+import { type Entry, get } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, type KeyCodec } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
+import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import { Ref } from '../values/types.js';
 import type { ShareCopy } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
@@ -32,9 +33,17 @@ export class SharedMap<K, V> extends SharedCollection {
   readonly #codec: KeyCodec<K>;
 
   /** @internal */
-  constructor(share: ShareIdentity, name: string, codec: KeyCodec<K>) {
-    super(share, name, codec.kinds.map);
+  constructor(share: ShareIdentity, name: string, codec: KeyCodec<K>, layout?: Layout) {
+    super(share, name, codec.kinds.map, layout);
     this.#codec = codec;
+  }
+
+  /**
+   * Returns the same map, with its values' type declared at run time. Values are then checked when they are read and written, and
+   * numbers are converted. An object that you build may leave out any field of the shape.
+   */
+  withShape(shape: Shape<V>): SharedMap<K, V> {
+    return new SharedMap(this.identity, this.name, this.#codec, layoutOf(shape));
   }
 
   /** Returns a copy of the value. Changing it changes nothing until it is put. */
@@ -54,21 +63,20 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   /**
-   * Sets the value. A record that was read, from anywhere and at any time, replaces what is there. One that you built,
-   * also by spreading, is an edit: it sets the fields that it names, removes those that it names with null, and keeps the
-   * others, which may belong to another version of the program. The same holds for each record inside the value.
+   * Stores exactly this value. If the transaction could thereby lose a field that another version of the program has stored, it fails with
+   * a `MappingError` when its body returns. That takes an object that you built, and that lacks the field.
    */
   put(tx: Transaction, key: K, value: V): void {
     this.putObject(tx, this.#encode(key), value);
   }
 
-  /** Sets the value, and keeps nothing of the object that is there. */
+  /** Sets a value that is another thing than the one that is there, so that no field of that counts as lost. */
   overwrite(tx: Transaction, key: K, value: V): void {
     this.overwriteObject(tx, this.#encode(key), value);
   }
 
   delete(tx: Transaction, key: K): void {
-    this.writer(tx).write({ kind: 'delete', key: this.#encode(key) });
+    this.deleteObject(tx, this.#encode(key));
   }
 
   update(tx: Transaction, key: K, update: Update<V>): void {
@@ -87,7 +95,7 @@ export class SharedMap<K, V> extends SharedCollection {
     if (!object) return false;
     const [destination, arrival] = [target.writer(tx), target.#encode(targetKey)];
     if (destination === source && arrival === departure) return true;
-    if (destination.get(arrival)) throw new KeyOccupiedError(target.share, describeKey(arrival));
+    if (destination.getUnlessWritten(arrival)) throw new KeyOccupiedError(target.share, describeKey(arrival));
     source.write({ kind: 'delete', key: departure });
     destination.write({ kind: 'put', key: arrival, object });
     return true;
@@ -99,7 +107,9 @@ export class SharedMap<K, V> extends SharedCollection {
       from: from === undefined ? this.range.from : this.#encode(from),
       to: to === undefined ? this.range.to : this.#encode(to),
     };
-    return new Map(this.stored(context, range, limit).map((entry) => [this.#decode(entry.key), this.decode(entry)]));
+    return new Map(
+      this.stored(context, range, limit).map((entry) => [this.#decode(entry.key), this.read(context, entry)]),
+    );
   }
 
   keys(context: ReadContext): K[] {
@@ -107,7 +117,7 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map((entry) => this.decode(entry));
+    return this.stored(context).map((entry) => this.read(context, entry));
   }
 
   size(context: ReadContext): number {
@@ -128,6 +138,8 @@ export class SharedMap<K, V> extends SharedCollection {
       share: this.share,
       range: this.range,
       reader: (context: ReadContext) => this.reader(context),
+      decode: (entry: Entry) => this.decode<V>(entry),
+      read: (context: ReadContext, entry: Entry) => this.read<V>(context, entry),
       keyAt: (stored: Key) => this.#decode(stored),
     };
     return new Index(source, attribute);

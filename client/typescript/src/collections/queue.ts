@@ -1,6 +1,6 @@
 import type { Transaction } from '../transaction/draft.js';
 import { Kind } from '../values/collection-keys.js';
-import { encodeObject } from '../values/objects.js';
+import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -8,17 +8,22 @@ import type { ShareIdentity } from '../view/share-identity.js';
 /** A queue in the order of commits. Appending reads nothing. */
 export class SharedQueue<V> extends SharedCollection {
   /** @internal */
-  constructor(share: ShareIdentity, name: string) {
-    super(share, name, Kind.queue);
+  constructor(share: ShareIdentity, name: string, layout?: Layout) {
+    super(share, name, Kind.queue, layout);
+  }
+
+  /** Returns the same queue, with its values' type declared at run time, as for a map. */
+  withShape(shape: Shape<V>): SharedQueue<V> {
+    return new SharedQueue(this.identity, this.name, layoutOf(shape));
   }
 
   append(tx: Transaction, value: V): void {
-    this.writer(tx).write({ kind: 'append', key: this.prefix, object: encodeObject(value) });
+    this.appendObject(tx, value);
   }
 
   peek(context: ReadContext): V | undefined {
     const [head] = this.stored(context, this.range, 1);
-    return head && this.decode<V>(head);
+    return head && this.read<V>(context, head);
   }
 
   /** Removes and returns the first value, if there is one. */
@@ -26,7 +31,7 @@ export class SharedQueue<V> extends SharedCollection {
     const [head] = this.stored(tx, this.range, 1);
     if (!head) return undefined;
     const value = this.decode<V>(head);
-    this.writer(tx).write({ kind: 'delete', key: head.key });
+    this.deleteObject(tx, head.key);
     return value;
   }
 
@@ -43,7 +48,7 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map((entry) => this.decode(entry));
+    return this.stored(context).map((entry) => this.read(context, entry));
   }
 
   size(context: ReadContext): number {

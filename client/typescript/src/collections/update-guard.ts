@@ -1,7 +1,8 @@
 import { NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
-import { encodePatch, matchesAsRead, withoutPlainValue } from '../values/objects.js';
+import { encodeExpected, matchesAsRead } from '../values/objects.js';
+import type { Layout } from '../values/shape.js';
 
 /**
  * Adds the condition of an update: the object is a record, and the program reads the guarded values in its fields.
@@ -9,10 +10,10 @@ import { encodePatch, matchesAsRead, withoutPlainValue } from '../values/objects
  * A leader knows no types, and can only compare bytes. So it is given a stored form on which the condition has been found true here. If it
  * has another, its denial carries the object, and the condition judges that.
  */
-export function guardUpdate(writer: ShareWriter, key: Key, onlyIf: object): void {
-  const ownForm = encodePatch(onlyIf, withoutPlainValue());
+export function guardUpdate(writer: ShareWriter, key: Key, onlyIf: object, layout: Layout | undefined): void {
+  const ownForm = encodeExpected(onlyIf);
   const holdsFor = (object: Uint8Array | undefined): object is Uint8Array =>
-    object !== undefined && matchesAsRead(object, ownForm);
+    object !== undefined && matchesAsRead(object, ownForm, layout);
   if (!writer.leavesGuardToLeader(key)) {
     if (!holdsFor(writer.get(key))) writer.failGuard(key);
     return;

@@ -15,11 +15,12 @@ export type Change =
 export type Write =
   | Change
   | { kind: 'patchIfPresent'; key: Key; object: Uint8Array }
+  | { kind: 'replace'; key: Key; object: Uint8Array }
   | { kind: 'append'; key: Key; object: Uint8Array }
   | { kind: 'place'; key: Key; element: Key; where: Where; anchor: Key; moveOnly: boolean }
   | { kind: 'unplace'; key: Key; element: Key };
 
-const KINDS = { put: 1, delete: 2, patch: 3, add: 4, patchIfPresent: 5, append: 6, place: 7, unplace: 8 };
+const KINDS = { put: 1, delete: 2, patch: 3, add: 4, patchIfPresent: 5, append: 6, place: 7, unplace: 8, replace: 9 };
 const PLACES = ['first', 'last', 'before', 'after'] as const;
 
 export type Where = (typeof PLACES)[number];

@@ -2,6 +2,7 @@ import type { ReadContext, Snapshot } from '../view/snapshot.js';
 import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { OtherForms } from './other-forms.js';
+import { Edits } from './edits.js';
 import { ShareWriter } from './share-writer.js';
 
 /** One run of a transaction's body. It is valid only until the body returns. */
@@ -12,6 +13,10 @@ export interface Transaction extends ReadContext {
   readonly run: number;
   /** Ends this run, and starts the next when something that it has read changes. */
   awaitChange(): never;
+  /** Returns the run's snapshot, without its writes. The commit is not checked against what is read there, so use it only to search. */
+  unchecked(): ReadContext;
+  /** @internal */
+  readonly edits: Edits;
   /** @internal */
   writer(share: string): ShareWriter;
 }
@@ -24,7 +29,7 @@ export class TrackedReads implements ReadContext {
   readonly #notOpen = new Set<string>();
 
   constructor(
-    private snapshot: Snapshot,
+    protected snapshot: Snapshot,
     private readonly otherForms?: OtherForms,
   ) {}
 
@@ -84,6 +89,7 @@ export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
+  readonly edits = new Edits();
   awaitsChange = false;
   misuse: Error | undefined;
   #isOver = false;
@@ -105,6 +111,7 @@ export class Draft extends TrackedReads implements Transaction {
       const value = body(this);
       this.#requireFinished(value);
       if (this.misuse) throw this.misuse;
+      this.edits.check();
       return this.#isStopped ? undefined : { value };
     } catch (failure) {
       if (this.misuse) throw this.misuse;
@@ -114,6 +121,10 @@ export class Draft extends TrackedReads implements Transaction {
       executing = undefined;
       this.#isOver = true;
     }
+  }
+
+  unchecked(): ReadContext {
+    return this.snapshot.unchecked();
   }
 
   awaitChange(): never {

@@ -48,6 +48,12 @@ export class ShareWriter extends ShareReader {
     return this.#keysRead.has(key) || this.#rangesRead.some((range) => contains(range, key));
   }
 
+  /** Returns an object, and counts it as read unless it is what this run has itself put, or has been deleted by it. */
+  getUnlessWritten(key: Key): Uint8Array | undefined {
+    const isOwn = this.writesTo(key).some(({ kind }) => kind === 'put' || kind === 'delete' || kind === 'replace');
+    return isOwn ? this.peek(key) : this.get(key);
+  }
+
   writesTo(key: Key): readonly Write[] {
     return this.#writesByKey.get(key) ?? [];
   }
@@ -143,6 +149,9 @@ export class ShareWriter extends ShareReader {
       }
       case 'patchIfPresent':
         if (this.peek(write.key)) this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
+        return;
+      case 'replace':
+        this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
         return;
       default:
         this.tree = applyChange(this.tree, write);

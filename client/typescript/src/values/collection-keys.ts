@@ -1,6 +1,6 @@
 import { bytesOfKey, type Key, keyOfBytes, keyOfText, MAX_KEY_BYTES, textOfKey } from '../kernel/keys.js';
 import { narrowed, toI64 } from '../kernel/writer.js';
-import { Uuid } from './types.js';
+import { revived, Uuid } from './types.js';
 
 /** A key of several parts, as a Java record is. It sorts by its first part, then by its second, and so on. */
 export type Tuple = readonly (string | number | bigint | Uuid)[];
@@ -117,8 +117,9 @@ const Part = { string: '\x02', uuid: '\x03' } as const;
 function encodeTuple(key: Tuple): Key {
   if (!Array.isArray(key)) throw new TypeError(`The key ${key} is no array.`);
   const encodePart = (part: Tuple[number]) => {
-    if (part instanceof Uuid) return Part.uuid + keyOfBytes(part.toBytes());
-    if (typeof part !== 'string') return encodeInteger(part);
+    const uuid = revived(part);
+    if (uuid instanceof Uuid) return Part.uuid + keyOfBytes(uuid.toBytes());
+    if (typeof part !== 'string') return encodeInteger(part as number | bigint);
     // A zero ends the string, so one inside it is escaped.
     return Part.string + encodeString(part).replaceAll('\x01', '\x01\x02').replaceAll('\0', '\x01\x01') + '\0';
   };

@@ -1,80 +1,69 @@
 import { MappingError } from '../errors.js';
-import { type Fields, matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
+import { matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
-import {
-  decodeValue,
-  encodeAlone,
-  encodeOver,
-  encodeWithoutNulls,
-  fieldsIn,
-  isNull,
-  isRecord,
-  recordOf,
-} from './values.js';
+import { type Layout, layoutOfField } from './shape.js';
+import { decodeValue, encodeContent, encodeValue, fieldsIn, isRecord, recordOf, Tag } from './values.js';
 
 /** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
 export const PLAIN_FIELD = '';
 
-/** Encodes a value, as an edit of the stored object if one is given. */
-export const encodeObject = (value: unknown, stored?: Uint8Array): Uint8Array =>
-  objectOf(value, encodeOver(value, stored && valueIn(stored)));
-
-/** Encodes a value of which no part is an edit. */
-export const encodeReplacement = (value: unknown): Uint8Array => objectOf(value, encodeAlone(value));
-
-function objectOf(value: unknown, encoded: Uint8Array): Uint8Array {
-  if (isNull(value)) throw new TypeError('A shared value cannot be null. Delete it instead.');
-  const fields = fieldsIn(encoded);
-  return fields && !fields.has(PLAIN_FIELD) ? encoded.subarray(1) : writeFields(new Map([[PLAIN_FIELD, encoded]]));
+/** Returns the object that holds an encoded value. */
+export function objectOf(value: Uint8Array): Uint8Array {
+  if (value[0] === Tag.null) throw new TypeError('A shared value cannot be null. Delete it instead.');
+  const isPlain = value[0] !== Tag.record || value[1] === PLAIN_FIELD.length;
+  return isPlain ? writeFields(new Map([[PLAIN_FIELD, value]])) : value.subarray(1);
 }
 
-/** The type is the caller's word: nothing checks it. */
-export const decodeObject = <T>(object: Uint8Array): T => decodeValue(valueIn(object)) as T;
+export const encodeObject = (value: unknown): Uint8Array => objectOf(encodeValue(value));
+
+/** Without a layout, the type is the caller's word: nothing checks it. */
+export const decodeObject = <T>(object: Uint8Array, layout?: Layout): T => decodeValue(valueIn(object), layout) as T;
 
 /** Decodes the object that a share has under a key, and names the key if it cannot. */
-export function decodeAt<T>(share: string, key: Key, object: Uint8Array): T {
+export function decodeAt<T>(share: string, key: Key, object: Uint8Array, layout?: Layout): T {
   try {
-    return decodeObject(object);
+    return decodeObject(object, layout);
   } catch (cause) {
     throw new MappingError(share, describeKey(key), cause);
   }
 }
 
-/** Encodes every field that the record names. Null is encoded as "no such field". If an object is given, each is an edit of its field. */
-export function encodePatch(record: object, start: Fields = new Map(), stored?: Uint8Array): Uint8Array {
-  if (!isRecord(record) || PLAIN_FIELD in record) {
-    throw new TypeError("An update takes a plain object, and cannot name the field ''. Put the whole value.");
-  }
-  const fields = readFields(stored);
-  for (const [text, value] of Object.entries(record)) {
-    const name = keyOfText(text);
-    start.set(name, isNull(value) ? NO_BYTES : encodeOver(value, fields.get(name)));
-  }
-  return writeFields(start);
+/** Returns the names of the fields that an update sets or guards. */
+export function namesIn(record: object): Key[] {
+  if (isRecord(record) && !(PLAIN_FIELD in record)) return Object.keys(record).map(keyOfText);
+  throw new TypeError("An update takes a plain object, and cannot name the field ''. Put the whole value.");
+}
+
+/** Returns the patch that sets the fields of an encoded record, and removes those of the names that it lacks. */
+export const patchOf = (record: Uint8Array, names: readonly Key[]): Uint8Array =>
+  writeFields(new Map([...names.map((name) => [name, NO_BYTES] as const), ...fieldsIn(record)!]));
+
+/** Encodes the fields that a guard expects, and that the object is no plain value. Null is encoded as "no such field". */
+export function encodeExpected(record: object): Uint8Array {
+  const names = [PLAIN_FIELD, ...namesIn(record)];
+  return patchOf(encodeContent(record), names);
 }
 
 /** Tells whether the object is a record that is read as a guard expects it, in whatever form it is stored. Java has several for zero and null. */
-export function matchesAsRead(object: Uint8Array, expected: Uint8Array): boolean {
+export function matchesAsRead(object: Uint8Array, expected: Uint8Array, layout?: Layout): boolean {
   const names = readFields(expected);
   const fields = readFields(object);
   // Release 0.2.0 could leave a plain value beside the fields of a record.
   if (fields.size > 1) fields.delete(PLAIN_FIELD);
   const guarded = writeFields(new Map([...fields].filter(([name]) => names.has(name))));
   try {
-    return matches(guarded, expected) || matches(inOneForm(guarded), inOneForm(expected));
+    return matches(guarded, expected) || matches(inOneForm(guarded, layout), inOneForm(expected, layout));
   } catch {
     return false;
   }
 }
 
-function inOneForm(object: Uint8Array): Uint8Array {
-  const reform = (field: Uint8Array) => (field.length === 0 ? field : encodeWithoutNulls(decodeValue(field)));
-  return writeFields(new Map([...readFields(object)].map(([name, field]) => [name, reform(field)])));
+function inOneForm(object: Uint8Array, layout: Layout | undefined): Uint8Array {
+  const reform = (name: Key, field: Uint8Array) =>
+    field.length === 0 ? field : encodeContent(decodeValue(field, layoutOfField(layout, name)));
+  return writeFields(new Map([...readFields(object)].map(([name, field]) => [name, reform(name, field)])));
 }
-
-/** Starts a patch that removes any plain value, or the fields of a guard that expects none. */
-export const withoutPlainValue = (): Fields => new Map([[PLAIN_FIELD, NO_BYTES]]);
 
 /** Returns the patch that makes one object of another. */
 export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {
@@ -86,7 +75,8 @@ export function difference(before: Uint8Array, after: Uint8Array): Uint8Array {
   return writeFields(patch);
 }
 
-function valueIn(object: Uint8Array): Uint8Array {
+/** Returns the encoded value that an object holds. */
+export function valueIn(object: Uint8Array): Uint8Array {
   const fields = object[0] === PLAIN_FIELD.length ? readFields(object) : undefined;
   if (fields?.size === 1) return fields.get(PLAIN_FIELD)!;
   return recordOf(fields?.delete(PLAIN_FIELD) ? writeFields(fields) : object);

@@ -4,6 +4,7 @@ const NANOS_PER_SECOND = 1_000_000_000n;
 
 /** A `java.util.UUID` as a value. As the key of a map or the element of a shared set, a UUID is just its text. */
 export class Uuid {
+  readonly $hawser = 'Uuid';
   readonly text: string;
 
   constructor(text: string) {
@@ -33,6 +34,8 @@ export class Uuid {
 
 /** A `java.time.Instant`, which is finer than a `Date`. A `Date` may be written too, and is read back as this. */
 export class Instant {
+  readonly $hawser = 'Instant';
+
   constructor(
     readonly seconds: number | bigint,
     readonly nanos = 0,
@@ -63,6 +66,8 @@ export class Instant {
 
 /** A `java.time.Duration`. */
 export class Duration {
+  readonly $hawser = 'Duration';
+
   constructor(
     readonly seconds: number | bigint,
     readonly nanos = 0,
@@ -84,6 +89,8 @@ export class Duration {
 
 /** A `BigDecimal`, as the text that Java gives it. */
 export class Decimal {
+  readonly $hawser = 'Decimal';
+
   constructor(readonly text: string) {
     if (!/^-?\d+(\.\d+)?(E[+-]\d+)?$/.test(text)) throw new TypeError(`'${text}' is not a decimal.`);
   }
@@ -106,11 +113,15 @@ export class Decimal {
 
 /** A value of a kind that this version does not know. It is written back as it came. */
 export class Opaque {
+  readonly $hawser = 'Opaque';
+
   constructor(readonly bytes: Uint8Array) {}
 }
 
 /** Points to an entry of a map in any share. `SharedMap.ref` makes one, and `follow` reads its target. */
 export class Ref<T = unknown> {
+  readonly $hawser = 'Ref';
+
   /** Never set: it only makes references to different types differ. */
   declare readonly target?: T;
 
@@ -120,6 +131,31 @@ export class Ref<T = unknown> {
     /** Tells the share from earlier and later ones of its name. */
     readonly generation = 0,
   ) {}
+}
+
+/**
+ * Returns a value of these classes as an instance again, and any other as it is. A clone has lost its class, as has one that another copy of
+ * the library made, but each names it in the field `$hawser`.
+ */
+export function revived(value: unknown): unknown {
+  const copy = value as Uuid | Instant | Duration | Decimal | Opaque | Ref | null | undefined;
+  switch (copy?.$hawser) {
+    case 'Uuid':
+      return new Uuid(copy.text);
+    case 'Instant':
+      return new Instant(copy.seconds, copy.nanos);
+    case 'Duration':
+      return new Duration(copy.seconds, copy.nanos);
+    case 'Decimal':
+      return new Decimal(copy.text);
+    case 'Opaque':
+      // JSON turns bytes into an object with a field for each.
+      return new Opaque(Uint8Array.from(Object.values(copy.bytes)));
+    case 'Ref':
+      return new Ref(copy.share, copy.key, copy.generation);
+    default:
+      return value;
+  }
 }
 
 function checkNanos(nanos: number): void {

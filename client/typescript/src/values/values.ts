@@ -1,10 +1,22 @@
-import { type Fields, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
-import { compareBytes, fromUtf8, keyOfBytes, keyOfText, sameBytes, textOfKey, utf8 } from '../kernel/keys.js';
+import { type Fields, readFields, writeFields } from '../kernel/fields.js';
+import {
+  bytesOfKey,
+  compareBytes,
+  fromUtf8,
+  type Key,
+  keyOfBytes,
+  keyOfText,
+  sameBytes,
+  textOfKey,
+  utf8,
+} from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
-import { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './types.js';
+import { toSafeNumber } from './collection-keys.js';
+import { type Layout, layoutOfElement, layoutOfField, layoutOfKey, type ValueKind } from './shape.js';
+import { Decimal, Duration, Instant, Opaque, Ref, revived, Uuid } from './types.js';
 
-const Tag = {
+export const Tag = {
   null: 0x00,
   false: 0x01,
   true: 0x02,
@@ -23,224 +35,265 @@ const Tag = {
   ref: 0x0f,
 } as const;
 
+/** The kind of each tag's values. Null, and a tag that this version lacks, fit any shape. */
+export const KINDS: readonly (ValueKind | undefined)[] = [
+  undefined,
+  ...(['boolean', 'boolean', 'number', 'number', 'string', 'bytes'] as const),
+  ...(['collection', 'collection', 'collection', 'record', 'uuid', 'instant', 'duration', 'decimal', 'ref'] as const),
+];
+
 /** Engines differ in the bits of their NaN, and guards compare bytes. */
 const CANONICAL_NAN = 0x7ff8000000000000n;
+const STORED_NULL: Key = '\0';
+const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 
 /** The field that says which of a choice of records this is. Java stores a sealed interface so. */
 export const TYPE_FIELD = '$type';
 
 /**
- * The records that were read, each with those of its stored fields that count when it is written. To Java a null can differ from a
- * missing field, so it is written back as it came. A record or collection is what a built one in its place is an edit of.
+ * A stored value that would not be written as it is stored, with the name of its field: a null, which to Java can differ from a missing
+ * field, a negative zero, or a decimal that is read as a number.
  */
-const origins = new WeakMap<object, Fields>();
-/** Hashes of what each of those records was read from, and lately written as. They tell which stored element it stands for. */
-const forms = new WeakMap<object, number | number[]>();
-const KEPT_FORMS = 8;
-const KEPT_TAGS: readonly unknown[] = [Tag.null, Tag.record, Tag.list, Tag.set, Tag.map];
-
-/** Java can store it, and it stays for as long as a field is given the same. */
-const isNegativeZero = (stored: Uint8Array): boolean => stored[0] === Tag.float && Object.is(decodeValue(stored), -0);
-
-/** Tells a record that came from this library from one that the application built. A copy counts as built. */
-export const wasRead = (record: object): boolean => origins.has(record);
-
-export function isRecord(value: unknown): value is Record<string, unknown> {
-  return typeof value === 'object' && value !== null && [Object.prototype, null].includes(Object.getPrototypeOf(value));
-}
-
-/** Encodes a value by the rules of docs/object-format.md, under which equal values have equal bytes. */
-export function encodeValue(value: unknown): Uint8Array {
-  return writeValue(new Writer(), value, encodeOver).finish();
-}
-
-/** Encodes a value just as it is, even where a built record has been put into one that was read. */
-export function encodeAlone(value: unknown): Uint8Array {
-  return writeValue(new Writer(), value, encodeAlone).finish();
-}
-
-/** Encodes a value without the fields that are null, even those that were stored so. */
-export function encodeWithoutNulls(value: unknown): Uint8Array {
-  const withoutNulls = isRecord(value) ? { ...value } : value;
-  return writeValue(new Writer(), withoutNulls, encodeWithoutNulls).finish();
-}
-
-/** Encodes a part of a value, given what was in its place when the value was read. */
-type PartEncoder = (part: unknown, stored?: Uint8Array) => Uint8Array;
-
-/** Encodes the fields of a record, leaving out those that are null or undefined. */
-function encodeRecord(record: Record<string, unknown>, encodePart: PartEncoder): Uint8Array {
-  const [origin, fields]: [Fields | undefined, Fields] = [origins.get(record), new Map()];
-  for (const [text, value] of Object.entries(record)) {
-    const name = keyOfText(text);
-    const stored = origin?.get(name);
-    if (!isNull(value) || stored?.[0] === Tag.null)
-      fields.set(name, encodePart(value, isEdit(value) || Object.is(value, -0) ? stored : undefined));
-  }
-  const encoded = writeFields(fields);
-  if (origin) noteForm(record, hashOf(encoded));
-  return encoded;
-}
-
-const formsOf = (record: object): number[] => [forms.get(record) ?? []].flat();
-
-function noteForm(record: object, form: number): void {
-  const known = formsOf(record);
-  if (!known.includes(form)) forms.set(record, [...known.slice(1 - KEPT_FORMS), form]);
-}
-
-function hashOf(bytes: Uint8Array): number {
-  let hash = 0x811c9dc5;
-  for (let i = 0; i < bytes.length; i++) hash = Math.imul(hash ^ bytes[i]!, 0x01000193);
-  return hash;
-}
-
-function decodeRecord(encoded: Uint8Array): Record<string, unknown> {
-  const fields = readFields(encoded.subarray(1));
-  const record = Object.fromEntries([...fields].map(([name, value]) => [textOfKey(name), decodeValue(value)]));
-  origins.set(
-    record,
-    new Map([...fields].filter(([, value]) => KEPT_TAGS.includes(value[0]) || isNegativeZero(value))),
-  );
-  forms.set(record, hashOf(encoded.subarray(1)));
-  return record;
-}
-
-/** Returns the value that is a record with these encoded fields. */
-export const recordOf = (fields: Uint8Array): Uint8Array => new Writer().byte(Tag.record).raw(fields).finish();
-
-/** Returns the fields of an encoded value, if it is a record. */
-export const fieldsIn = (value: Uint8Array | undefined): Fields | undefined =>
-  value?.[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
-
-const isBuilt = (value: unknown): value is Record<string, unknown> => isRecord(value) && !wasRead(value);
-
-function elementsOf(value: unknown): unknown[] {
-  return Array.isArray(value) || value instanceof Set || value instanceof Map ? [...value.values()] : [];
-}
-
-/** Tells whether what `encodeOver` makes of a value can depend on the stored one. */
-export const isEdit = (value: unknown): boolean => isBuilt(value) || elementsOf(value).some(isEdit);
+export type StoredForm = readonly [name: Key, stored: Key];
 
 /**
- * Encodes a value as an edit of the stored one. A record that the application built keeps the stored fields that it does
- * not name, also where it is a field of another or a value in a map. Anything else replaces what is stored.
- *
- * The elements of a list or set have no identity, so there is no telling which stored one a built record is an edit of. If that
- * could lose a field, this throws.
+ * A record that was read has this property, which holds its stored forms. So a proxy shows it too. A copy lacks it, and counts as built:
+ * it is stored just the same, but is checked for fields that it may have left behind.
  */
-export function encodeOver(value: unknown, stored?: Uint8Array): Uint8Array {
-  if (Object.is(value, -0) && stored && isNegativeZero(stored)) return stored;
-  if (value instanceof Map && stored?.[0] === Tag.map) {
-    const before = new Map(new Reader(stored.subarray(1)).all((pair) => [pair.key(), pair.bytes()]));
-    const rows = [...value].map(([key, item]) => {
-      const storedKey = encodeValue(key);
-      return [storedKey, encodeOver(item, before.get(keyOfBytes(storedKey)))];
-    });
-    return writeSorted(new Writer().byte(Tag.map), rows).finish();
-  }
-  const lost = stored && !isRecord(value) ? fieldLeftOut([value], [stored]) : undefined;
-  if (lost !== undefined) {
-    throw new TypeError(
-      `A stored element of a list or set has the field '${lost}', and what takes its place does not. ` +
-        'Copy the element with all its fields, name that field with null, or use overwrite. To drop it, do that in a put of its own.',
-    );
-  }
-  if (stored && !isRecord(value) && isEdit(value)) return encodeWithNulls(value, new Set(nullsIn(stored)));
-  const fields = fieldsIn(stored);
-  if (!fields || !isBuilt(value) || isAnotherChoice(value, fields)) return encodeValue(value);
-  for (const [text, field] of Object.entries(value)) {
-    const name = keyOfText(text);
-    if (!isNull(field)) fields.set(name, encodeOver(field, fields.get(name)));
-    else if (fields.get(name)?.[0] !== Tag.null) fields.delete(name);
-  }
-  return recordOf(writeFields(fields));
-}
+const READ = Symbol.for('hawser.read');
+const NO_FORMS: readonly StoredForm[] = Object.freeze([]);
 
-/** Lists the fields that are stored as null, at any depth, each by the names that lead to it. */
-function nullsIn(stored: Uint8Array, path = ''): string[] {
-  if (isCollection(stored)) return partsOf(stored).flatMap((part) => nullsIn(part, path));
-  return [...(fieldsIn(stored) ?? [])].flatMap(([name, field]) =>
-    field[0] === Tag.null ? [`${path}/${name}`] : nullsIn(field, `${path}/${name}`),
-  );
-}
+export type PlainRecord = Record<string, unknown> & { readonly [READ]?: readonly StoredForm[] };
 
-/** A built element may be a copy of any stored one. So where one of those has a null, the null that it names is stored too. */
-function encodeWithNulls(value: unknown, nulls: ReadonlySet<string>, path = ''): Uint8Array {
-  if (nulls.size === 0 || !isEdit(value)) return encodeValue(value);
-  if (!isRecord(value)) return writeValue(new Writer(), value, (part) => encodeWithNulls(part, nulls, path)).finish();
-  const fields: Fields = new Map();
-  for (const [text, field] of Object.entries(value)) {
-    const name = keyOfText(text);
-    if (!isNull(field) || (field === null && nulls.has(`${path}/${name}`)))
-      fields.set(name, encodeWithNulls(field, nulls, `${path}/${name}`));
-  }
-  return recordOf(writeFields(fields));
-}
-
-const isCollection = ([tag]: Uint8Array): boolean => tag === Tag.list || tag === Tag.set || tag === Tag.map;
-
-const partsOf = (collection: Uint8Array): Uint8Array[] =>
-  new Reader(collection.subarray(1)).all((part) => part.bytes());
+export const wasRead = (record: PlainRecord): boolean => record[READ] !== undefined;
 
 export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
 
-/** Returns a field of some stored values that would be lost if the built records among their successors are changed copies. */
-function fieldLeftOut(successors: readonly unknown[], stored: readonly Uint8Array[]): string | undefined {
-  if (!successors.some(isEdit)) return undefined;
-  const records = stored.flatMap((value) => fieldsIn(value) ?? []);
-  for (const choice of groupBy(records, (fields) => keyOfBytes(fields.get(TYPE_FIELD) ?? NO_BYTES)).values()) {
-    const heirs = successors.filter(isRecord).filter((record) => !isAnotherChoice(record, choice[0]!));
-    const lost = heirs.some(isBuilt) ? fieldWithoutHeir(heirs, choice) : undefined;
-    if (lost !== undefined) return lost;
+/** It does not ask for this realm's `Object.prototype`, since a value may come from a frame or a test runner's sandbox. */
+export function isRecord(value: unknown): value is PlainRecord {
+  if (typeof value !== 'object' || value === null) return false;
+  const prototype: unknown = Object.getPrototypeOf(value);
+  return (prototype === null || Object.getPrototypeOf(prototype) === null) && revived(value) === value;
+}
+
+/** Where in an object a value is. */
+export interface Position {
+  /** The names of the fields that lead to it, each after a slash. A step into a collection is a slash alone. */
+  readonly path: string;
+  readonly layout: Layout | undefined;
+  /** The nearest field that holds it, and the layout of that field's record. Outside of any record, the name is empty. */
+  readonly name: Key;
+  readonly holder?: Layout | undefined;
+}
+
+export const topOf = (layout?: Layout): Position => ({ path: '', layout, name: '' });
+
+export const atField = ({ path, layout }: Position, name: Key): Position => ({
+  path: `${path}/${name}`,
+  layout: layoutOfField(layout, name),
+  name,
+  holder: layout,
+});
+
+export const atElement = (at: Position): Position => ({
+  ...at,
+  path: `${at.path}/`,
+  layout: layoutOfElement(at.layout),
+});
+export const atKey = (at: Position): Position => ({ ...at, path: `${at.path}/`, layout: layoutOfKey(at.layout) });
+
+const isWidened = (tag: number | undefined, layout: Layout | undefined): boolean =>
+  tag === Tag.decimal && (layout?.kind === 'number' || layout?.kind === 'bigint');
+
+export function isStoredForm(stored: Uint8Array, layout: Layout | undefined): boolean {
+  const tag = stored[0];
+  return (
+    tag === Tag.null ||
+    isWidened(tag, layout) ||
+    (tag === Tag.float && stored[1] === 0x80 && keyOfBytes(stored) === NEGATIVE_ZERO)
+  );
+}
+
+/** What a transaction adds to an encoding. */
+export interface EncodingContext {
+  /** Returns the stored forms that the transaction has met in fields like this one. */
+  formsAt(at: Position): Iterable<Key>;
+  onRecord(record: PlainRecord, at: Position, fields: Fields): void;
+}
+
+/** Encodes a value by the rules of docs/object-format.md. */
+export const encodeValue = (value: unknown, at = topOf(), context?: EncodingContext): Uint8Array =>
+  new Encoder(context).encode(value, at, NO_FORMS);
+
+/** Encodes a value without any stored forms, so that values which are read as equal have equal bytes. */
+export const encodeContent = (value: unknown): Uint8Array =>
+  new Encoder(undefined, false).encode(value, topOf(), NO_FORMS);
+
+class Encoder {
+  constructor(
+    private readonly context: EncodingContext | undefined,
+    private readonly keepsForms = true,
+  ) {}
+
+  /** The forms are those of the nearest record. */
+  encode(value: unknown, at: Position, forms: readonly StoredForm[]): Uint8Array {
+    const encoded = this.#write(new Writer(), revived(value), at, forms).finish();
+    const [kind, declared] = [KINDS[encoded[0]!], at.layout?.kind];
+    const isNumeric = typeof value === 'number' || typeof value === 'bigint';
+    if (!kind || !declared || declared === 'any' || declared === kind) return encoded;
+    if (isNumeric && (declared === 'number' || declared === 'bigint')) return encoded;
+    throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', but the value has ${kind}.`);
   }
-  const before = stored.filter(isCollection).flatMap(partsOf);
-  if (before.length === 0) return undefined;
-  const dropped = groupBy(before, keyOfBytes);
-  const added = successors
-    .flatMap(elementsOf)
-    .filter((element) => !dropped.get(keyOfBytes(encodeValue(element)))?.pop());
-  const gone = [...dropped.values()].flat();
-  // A record that was read elsewhere brings its own fields, and so says nothing about those of these.
-  const goneForms = new Set(gone.map((element) => hashOf(element.subarray(1))));
-  const mayStandForOne = (element: unknown) =>
-    !isRecord(element) || !wasRead(element) || formsOf(element).some((form) => goneForms.has(form));
-  return fieldLeftOut(added.filter(mayStandForOne), gone);
-}
 
-/** Each stored record with a field needs an heir of its own that names it, if some built heir does not. */
-function fieldWithoutHeir(heirs: readonly Record<string, unknown>[], stored: readonly Fields[]): string | undefined {
-  const present = stored.flatMap((fields) => [...fields]).filter(([, value]) => value[0] !== Tag.null);
-  for (const [key, fields] of groupBy(present, ([name]) => name)) {
-    const name = textOfKey(key);
-    const named = heirs.filter((record) => Object.hasOwn(record, name)).map((record) => record[name]);
-    const isLeftOut = heirs.some((record) => isBuilt(record) && !Object.hasOwn(record, name));
-    if (isLeftOut && named.length < fields.length) return name;
-    const lost = fieldLeftOut(
-      named,
-      fields.map(([, value]) => value),
-    );
-    if (lost !== undefined) return lost;
+  #write(out: Writer, value: unknown, at: Position, forms: readonly StoredForm[]): Writer {
+    if (isNull(value)) return out.byte(Tag.null);
+    if (typeof value === 'boolean') return out.byte(value ? Tag.true : Tag.false);
+    if (typeof value === 'string') return out.byte(Tag.string).raw(utf8(value));
+    if (typeof value === 'number' || typeof value === 'bigint') return this.#writeNumber(out, value, at, forms);
+    if (isRecord(value)) return out.byte(Tag.record).raw(this.#encodeRecord(value, at));
+    const encode = (element: unknown) => this.encode(element, atElement(at), forms);
+    if (Array.isArray(value)) return writeParts(out.byte(Tag.list), Array.from(value, encode));
+    if (isA<Set<unknown>>('Set', value)) {
+      return writeParts(out.byte(Tag.set), distinct(Array.from(value, (element) => [encode(element)])).flat());
+    }
+    if (isA<Map<unknown, unknown>>('Map', value)) {
+      const rows = distinct(Array.from(value, ([key, item]) => [this.encode(key, atKey(at), forms), encode(item)]));
+      if (rows.length < value.size)
+        throw new TypeError(`The map at '${textOfKey(at.path)}' has two keys with the same content.`);
+      return writeParts(out.byte(Tag.map), rows.flat());
+    }
+    return writeScalar(out, value);
   }
-  return undefined;
-}
 
-function groupBy<T>(items: readonly T[], keyOf: (item: T) => string): Map<string, T[]> {
-  const groups = new Map<string, T[]>();
-  for (const item of items) {
-    const key = keyOf(item);
-    if (!groups.get(key)?.push(item)) groups.set(key, [item]);
+  /** A field that is null is left out, unless such a field has been stored as null. */
+  #encodeRecord(record: PlainRecord, at: Position): Uint8Array {
+    const [forms, fields]: [readonly StoredForm[], Fields] = [(this.keepsForms && record[READ]) || NO_FORMS, new Map()];
+    for (const [text, value] of Object.entries(record)) {
+      const field = atField(at, keyOfText(text));
+      if (!isNull(value) || (value === null && this.#formsAt(field, forms).includes(STORED_NULL)))
+        fields.set(field.name, this.encode(value, field, forms));
+    }
+    this.context?.onRecord(record, at, fields);
+    return writeFields(fields);
   }
-  return groups;
+
+  /** Arithmetic on whole numbers can give a negative zero, so that is written as zero. Java could not read it as an `int`. */
+  #writeNumber(out: Writer, value: number | bigint, at: Position, forms: readonly StoredForm[]): Writer {
+    const known = isWidened(Tag.decimal, at.layout) || Object.is(value, -0) ? this.#formsAt(at, forms) : [];
+    const decimals = new Set(known.filter((form) => isWidened(form.charCodeAt(0), at.layout)));
+    if (decimals.size > 0) return writeScalar(out, widened(value, decimals, at));
+    if (Object.is(value, -0) && known.includes(NEGATIVE_ZERO)) return out.raw(bytesOfKey(NEGATIVE_ZERO));
+    if (typeof value === 'bigint' || Number.isSafeInteger(value)) return out.byte(Tag.integer).signed(toI64(value));
+    return Number.isNaN(value) ? out.byte(Tag.float).i64(CANONICAL_NAN) : out.byte(Tag.float).float(value);
+  }
+
+  #formsAt(at: Position, forms: readonly StoredForm[]): Key[] {
+    const own = forms.filter(([name]) => name === at.name).map(([, stored]) => stored);
+    return own.length > 0 ? own : [...(this.context?.formsAt(at) ?? [])];
+  }
 }
 
-function isAnotherChoice(record: Record<string, unknown>, stored: Fields): boolean {
-  return TYPE_FIELD in record && !sameBytes(encodeValue(record[TYPE_FIELD]), stored.get(TYPE_FIELD));
+/** Returns a number for a field that holds decimals. It keeps the scale that it was read with. */
+function widened(value: number | bigint, decimals: Iterable<Key>, at: Position): Decimal {
+  const same = Array.from(decimals, (form) => form.slice(1)).filter((text) => Number(text) === Number(value));
+  if (same.length <= 1) return same.length > 0 && typeof value === 'number' ? new Decimal(same[0]!) : decimalOf(value);
+  throw new TypeError(
+    `The number at '${textOfKey(at.path)}' could be the stored ${same.join(' or ')}. Put the record that you read, or declare the field a decimal.`,
+  );
 }
 
-export function decodeValue(bytes: Uint8Array): unknown {
+const decimalOf = (value: number | bigint): Decimal => new Decimal(String(value).toUpperCase());
+
+/** Unlike `instanceof`, this holds for objects of other realms too. */
+const isA = <T>(name: string, value: unknown): value is T =>
+  Object.prototype.toString.call(value) === `[object ${name}]`;
+
+function writeScalar(out: Writer, value: unknown): Writer {
+  if (value instanceof Uuid) return out.byte(Tag.uuid).raw(value.toBytes());
+  if (value instanceof Instant) return out.byte(Tag.instant).signed(toI64(value.seconds)).varint(value.nanos);
+  if (value instanceof Duration) return out.byte(Tag.duration).signed(toI64(value.seconds)).varint(value.nanos);
+  if (value instanceof Decimal) return out.byte(Tag.decimal).raw(utf8(value.text));
+  if (value instanceof Ref) {
+    out.byte(Tag.ref).string(value.share).key(value.key);
+    return value.generation === 0 ? out : out.bytes(new Writer().varint(value.generation).finish());
+  }
+  if (value instanceof Opaque) return out.raw(value.bytes);
+  if (isA<Uint8Array>('Uint8Array', value)) return out.byte(Tag.bytes).raw(value);
+  if (isA<Date>('Date', value)) return writeScalar(out, Instant.fromDate(value));
+  throw new TypeError(
+    `A ${(value as object).constructor.name} cannot be shared. Use plain objects, arrays, sets and maps.`,
+  );
+}
+
+/** Orders rows by their first value, and keeps one of each. JavaScript's sets and maps can hold two equal records, and stored ones cannot. */
+function distinct(rows: Uint8Array[][]): Uint8Array[][] {
+  return rows.sort((a, b) => compareBytes(a[0]!, b[0]!)).filter((row, i) => !sameBytes(row[0], rows[i + 1]?.[0]));
+}
+
+function writeParts(out: Writer, parts: Uint8Array[]): Writer {
+  for (const part of parts) out.bytes(part);
+  return out;
+}
+
+/** Returns the value that is a record with these encoded fields. */
+export function recordOf(fields: Uint8Array): Uint8Array {
+  const value = new Uint8Array(fields.length + 1);
+  value[0] = Tag.record;
+  value.set(fields, 1);
+  return value;
+}
+
+/** Returns the fields of an encoded value, if it is a record. */
+export const fieldsIn = (value: Uint8Array): Fields | undefined =>
+  value[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
+
+/** Fields that the layout lacks are decoded too, so that they travel with every copy of their record. */
+export const decodeValue = (bytes: Uint8Array, layout?: Layout): unknown => decode(bytes, layout, '', []);
+
+/** The name and the forms are those of the nearest field and record. */
+function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms: StoredForm[]): unknown {
   const input = new Reader(bytes);
-  switch (input.byte()) {
+  const tag = input.byte();
+  if (isStoredForm(bytes, layout)) forms.push([name, keyOfBytes(bytes)]);
+  const kind = KINDS[tag];
+  if (layout && kind && layout.kind !== kind && layout.kind !== 'any')
+    return converted(decodeScalar(tag, input), kind, layout, name);
+  if (tag === Tag.record) return decodeRecord(input, layout);
+  if (kind !== 'collection') {
+    const value = decodeScalar(tag, input);
+    return layout?.kind === 'number' && typeof value === 'bigint' ? toSafeNumber(value) : value;
+  }
+  const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms);
+  if (tag === Tag.map)
+    return new Map(input.all(() => [decode(input.bytes(), layoutOfKey(layout), name, forms), next()]));
+  const elements = input.all(() => next());
+  return tag === Tag.set ? new Set(elements) : elements;
+}
+
+/** Reads a number that is stored as another kind of number, and throws if that would change it. */
+function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, name: Key): unknown {
+  if (value instanceof Decimal && declared === 'number') return value.valueOf();
+  if (value instanceof Decimal && declared === 'bigint') return BigInt(value.text.replace(/\.0+$/, ''));
+  if (kind === 'number' && declared === 'bigint') return BigInt(value as number);
+  if (kind === 'number' && declared === 'decimal') return decimalOf(value as number);
+  throw new TypeError(`The shape has ${declared} for '${textOfKey(name)}', but the stored value has ${kind}.`);
+}
+
+function decodeRecord(input: Reader, layout: Layout | undefined): PlainRecord {
+  const forms: StoredForm[] = [];
+  const entries = input.all(() => {
+    const name = input.key();
+    return [textOfKey(name), decode(input.bytes(), layoutOfField(layout, name), name, forms)] as const;
+  });
+  // Vue wraps no frozen array, and a proxy may only report a property that is fixed as it is.
+  return Object.defineProperty(Object.fromEntries(entries), READ, {
+    value: forms.length > 0 ? Object.freeze(forms) : NO_FORMS,
+    configurable: true,
+  });
+}
+
+function decodeScalar(tag: number, input: Reader): unknown {
+  switch (tag) {
     case Tag.null:
       return null;
     case Tag.false:
@@ -255,14 +308,6 @@ export function decodeValue(bytes: Uint8Array): unknown {
       return fromUtf8(input.rest());
     case Tag.bytes:
       return input.rest().slice();
-    case Tag.list:
-      return input.all(readElement);
-    case Tag.set:
-      return new Set(input.all(readElement));
-    case Tag.map:
-      return new Map(input.all((pair) => [readElement(pair), readElement(pair)]));
-    case Tag.record:
-      return decodeRecord(bytes);
     case Tag.uuid:
       return Uuid.fromBytes(input.raw(16));
     case Tag.instant:
@@ -274,58 +319,6 @@ export function decodeValue(bytes: Uint8Array): unknown {
     case Tag.ref:
       return new Ref(input.string(), input.key(), ...input.all((part) => new Reader(part.bytes()).varint()));
     default:
-      return new Opaque(bytes.slice());
+      return new Opaque(new Writer().byte(tag).raw(input.rest()).finish());
   }
-}
-
-const readElement = (input: Reader): unknown => decodeValue(input.bytes());
-
-function writeValue(out: Writer, value: unknown, encodePart: PartEncoder): Writer {
-  const encode = (part: unknown) => encodePart(part);
-  if (value === null || value === undefined) return out.byte(Tag.null);
-  if (typeof value === 'boolean') return out.byte(value ? Tag.true : Tag.false);
-  if (typeof value === 'string') return out.byte(Tag.string).raw(utf8(value));
-  if (typeof value === 'bigint') return out.byte(Tag.integer).signed(toI64(value));
-  if (typeof value === 'number') return writeNumber(out, value);
-  if (isRecord(value)) return out.byte(Tag.record).raw(encodeRecord(value, encodePart));
-  if (Array.isArray(value)) return writeParts(out.byte(Tag.list), Array.from(value, encode));
-  if (value instanceof Set)
-    return writeSorted(
-      out.byte(Tag.set),
-      Array.from(value, (element) => [encode(element)]),
-    );
-  if (value instanceof Map)
-    return writeSorted(
-      out.byte(Tag.map),
-      [...value].map((pair) => pair.map(encode)),
-    );
-  if (value instanceof Uint8Array) return out.byte(Tag.bytes).raw(value);
-  if (value instanceof Uuid) return out.byte(Tag.uuid).raw(value.toBytes());
-  if (value instanceof Date) return writeValue(out, Instant.fromDate(value), encodePart);
-  if (value instanceof Instant) return out.byte(Tag.instant).signed(toI64(value.seconds)).varint(value.nanos);
-  if (value instanceof Duration) return out.byte(Tag.duration).signed(toI64(value.seconds)).varint(value.nanos);
-  if (value instanceof Decimal) return out.byte(Tag.decimal).raw(utf8(value.text));
-  if (value instanceof Ref) {
-    out.byte(Tag.ref).string(value.share).key(value.key);
-    return value.generation === 0 ? out : out.bytes(new Writer().varint(value.generation).finish());
-  }
-  if (value instanceof Opaque) return out.raw(value.bytes);
-  throw new TypeError(`A ${value.constructor.name} cannot be shared. Use plain objects, arrays, sets and maps.`);
-}
-
-/** Arithmetic on whole numbers can give a negative zero, so that is written as zero. Java could not read it as an `int`. */
-function writeNumber(out: Writer, value: number): Writer {
-  if (Number.isSafeInteger(value)) return out.byte(Tag.integer).signed(BigInt(value));
-  return Number.isNaN(value) ? out.byte(Tag.float).i64(CANONICAL_NAN) : out.byte(Tag.float).float(value);
-}
-
-/** Orders rows by their first value. A JavaScript set can hold two equal records, and a stored one cannot. */
-function writeSorted(out: Writer, rows: Uint8Array[][]): Writer {
-  const sorted = rows.sort((a, b) => compareBytes(a[0]!, b[0]!));
-  return writeParts(out, sorted.filter((row, i) => !sameBytes(row[0], sorted[i + 1]?.[0])).flat());
-}
-
-function writeParts(out: Writer, parts: Uint8Array[]): Writer {
-  for (const part of parts) out.bytes(part);
-  return out;
 }

@@ -3,6 +3,7 @@ import { ShareNotOpenError, ShareUnavailableError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { Share } from '../share.js';
 import { requireOutsideBody } from '../transaction/draft.js';
+import type { Edits } from '../transaction/edits.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ShareCopy, ShareReader } from './share-copy.js';
 import type { ShareIdentity } from './share-identity.js';
@@ -13,6 +14,8 @@ export interface ReadContext {
   readonly time: number;
   /** @internal */
   reader(share: string): ShareReader;
+  /** @internal Only a transaction has them. */
+  readonly edits?: Edits;
 }
 
 /** All open shares at one moment. It never changes, and reading it needs no server. */

@@ -1,5 +1,5 @@
 import { readdirSync, readFileSync } from 'node:fs';
-import { Hawser, type Transaction } from '@hawser/client';
+import { Hawser, Instant, type Transaction } from '@hawser/client';
 import { renderToStaticMarkup } from 'react-dom/server';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { useCluster } from '../support/cluster.js';
@@ -67,25 +67,51 @@ test("the lift's guard lets it happen once", async () => {
   expect([slot, ...onCranes.keys()]).toEqual(['A-12', 'A-12']);
 });
 
-test('a put replaces or edits, and an overwrite keeps nothing', async () => {
+test('a spread and an update keep unknown fields, a rebuilt object is refused, and an overwrite keeps nothing', async () => {
   const hawser = await connect();
-  const boxes = (await hawser.create('puts')).map<{ number: string; note?: string | null; seal?: string }>('boxes');
+  const boxes = (await hawser.create('puts')).map<{ number: string; note?: string; seal?: string }>('boxes');
   await hawser.transact((tx) => {
-    boxes.put(tx, 'A-12', { number: 'MSKU1' });
-    for (const key of ['A-13', 'A-14', 'A-15']) boxes.put(tx, key, { number: 'old', note: 'dented', seal: 'S1' });
+    for (const key of ['A-13', 'A-14', 'A-15']) boxes.put(tx, key, { number: 'old', note: 'wet', seal: 'S1' });
   });
 
+  await expect(hawser.transact((tx) => boxes.put(tx, 'A-13', { number: 'old', note: 'dented' }))).rejects.toThrow(
+    "'seal'",
+  );
   await hawser.transact((tx) => {
-    // It was read, so it replaces all that A-13 holds.
-    boxes.put(tx, 'A-13', boxes.require(tx, 'A-12'));
-    // It was built, so it is an edit. It sets the number, removes the note, and keeps any other field.
-    boxes.put(tx, 'A-14', { number: 'MSKU2', note: null });
-    // Nothing that A-15 held is kept.
+    // Each of these keeps the fields that the program does not know.
+    boxes.put(tx, 'A-13', { ...boxes.require(tx, 'A-13'), note: 'dented' });
+    boxes.update(tx, 'A-14', { set: { note: null } });
+    // This is another box, and nothing that A-15 held is kept.
     boxes.overwrite(tx, 'A-15', { number: 'MSKU3' });
   });
 
-  const [, ...results] = boxes.values(hawser.snapshot());
-  expect(results).toEqual([{ number: 'MSKU1' }, { number: 'MSKU2', seal: 'S1' }, { number: 'MSKU3' }]);
+  expect(boxes.values(hawser.snapshot())).toEqual([
+    { number: 'old', note: 'dented', seal: 'S1' },
+    { number: 'old', seal: 'S1' },
+    { number: 'MSKU3' },
+  ]);
+});
+
+test('with a shape, an optional field can be left out', async () => {
+  interface Call {
+    vessel: string;
+    eta?: Instant;
+    fee: number;
+    lifts: { crane: string; count: number }[];
+  }
+  const hawser = await connect();
+  const share = await hawser.create('shapes');
+  const calls = share.map<Call>('calls').withShape({
+    vessel: 'string',
+    eta: 'instant',
+    fee: 'number',
+    lifts: [{ crane: 'string', count: 'number' }],
+  });
+  await hawser.transact((tx) => calls.put(tx, 'a', { vessel: 'Ada', eta: new Instant(5), fee: 1, lifts: [] }));
+
+  await hawser.transact((tx) => calls.put(tx, 'a', { vessel: 'Bo', fee: 2, lifts: [] }));
+
+  expect(calls.get(hawser.snapshot(), 'a')).toEqual({ vessel: 'Bo', fee: 2, lifts: [] });
 });
 
 test('every sample in docs/typescript.md is in this folder or in the React example', () => {
@@ -96,6 +122,6 @@ test('every sample in docs/typescript.md is in this folder or in the React examp
     .join('\n');
   const samples = [...read('../../../../docs/typescript.md').matchAll(/^`{3}tsx?\n(.*?)^`{3}/gms)];
 
-  expect(samples).toHaveLength(8);
+  expect(samples).toHaveLength(9);
   for (const [, sample] of samples) expect(code).toContain(sample);
 });

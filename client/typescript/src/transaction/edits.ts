@@ -1,0 +1,195 @@
+import { MappingError } from '../errors.js';
+import type { Fields } from '../kernel/fields.js';
+import { type Key, keyOfBytes, keyOfText, textOfKey } from '../kernel/keys.js';
+import { Reader } from '../kernel/reader.js';
+import { describeKey } from '../values/collection-keys.js';
+import { valueIn } from '../values/objects.js';
+import type { Layout } from '../values/shape.js';
+import {
+  atElement,
+  atField,
+  atKey,
+  encodeValue,
+  fieldsIn,
+  isStoredForm,
+  KINDS,
+  type Position,
+  Tag,
+  topOf,
+  wasRead,
+} from '../values/values.js';
+import type { ShareReader } from '../view/share-copy.js';
+import { findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
+
+/** One use of a key. A write and the value that it replaces have the same one. */
+export interface Site {
+  readonly reader: ShareReader;
+  readonly collection: string;
+  readonly layout: Layout | undefined;
+  readonly key: Key;
+}
+
+/** How a run has met a stored value. A sample is another entry of a collection, which only shows the kinds of its fields. */
+type Meeting = 'read' | 'removed' | 'sample';
+
+/** What JSON makes of the values that it cannot hold. */
+const JSON_FORMS = new Map<number | undefined, number>([
+  ...[Tag.uuid, Tag.instant, Tag.duration, Tag.decimal].map((tag) => [tag, Tag.string] as const),
+  ...[Tag.bytes, Tag.set, Tag.map].map((tag) => [tag, Tag.record] as const),
+]);
+
+/**
+ * The values that one run reads, removes and writes. A write never takes anything from what it replaces. Instead the run is checked as a
+ * whole when its body returns, since only then is it known whether a record was moved or dropped.
+ */
+export class Edits {
+  /** Stored values are taken apart only when that is needed, which it never is in a run that writes nothing. */
+  #unexamined: [Site, Uint8Array, Meeting, isOwn: boolean][] = [];
+  readonly #met: MetRecord[] = [];
+  readonly #forms = new Map<string, Set<Key>>();
+  /** The tags that are stored in fields of each label, each with a site that has it. */
+  readonly #storedTags = new Map<string, Map<number, Site>>();
+  #hasTypedValues = false;
+  readonly #written: WrittenRecord[] = [];
+  readonly #values: [Site, Uint8Array][] = [];
+  readonly #sampled = new Set<string>();
+
+  meet(site: Site, object: Uint8Array, meeting: Meeting): void {
+    // What the run has itself written must not vouch for the kinds that it writes.
+    const isOwn = meeting !== 'sample' && site.reader.writesTo(site.key).length > 0;
+    this.#unexamined.push([site, object, meeting, isOwn]);
+  }
+
+  /** Returns true once for each collection. */
+  wantsSampleOf({ reader, collection }: Site): boolean {
+    return this.#sampled.size < this.#sampled.add(`${reader.base.id}/${collection}`).size;
+  }
+
+  /**
+   * Encodes a value that is being written, and returns the records in it that the program has built. Of a patch, only the fields'
+   * values count. A value that is new is not checked against what the run has met.
+   */
+  encode(site: Site, value: unknown, how: 'put' | 'patch' | 'new'): [Uint8Array, WrittenRecord[]] {
+    const records: WrittenRecord[] = [];
+    const encoded = encodeValue(value, topOf(site.layout), {
+      formsAt: (at) => (this.#examine(), this.#forms.get(formLabel(site, at)) ?? []),
+      onRecord: (record, at, fields) => {
+        const names = new Set(Object.keys(record).map(keyOfText));
+        const isBuilt = how !== 'new' && !wasRead(record) && !(how === 'patch' && at.path === '');
+        const nulls =
+          names.size > fields.size
+            ? Object.keys(record)
+                .filter((name) => record[name] === null)
+                .map(keyOfText)
+            : [];
+        records.push({ site, at, fields, names, isBuilt, omittedNulls: nulls.filter((name) => !fields.has(name)) });
+      },
+    });
+    for (const record of records) this.#written.push(record);
+    if (how !== 'new') this.#values.push([site, encoded]);
+    return [encoded, records.filter(({ isBuilt }) => isBuilt)];
+  }
+
+  /** Throws if the run's writes could lose a field, or the type of a value. */
+  check(): void {
+    if (this.#values.length === 0) return;
+    this.#examine();
+    const loss = findLoss(this.#met, this.#written);
+    if (loss) {
+      const [from, to, name] = [loss.from.site, loss.to.site, textOfKey(loss.name)];
+      refuse(
+        to,
+        from,
+        `It has an object that you built without the field '${name}' of ${nameOf(from)}, so that field could be lost. ` +
+          'Change and put the value that you read, use update or moveTo, or name the field. ' +
+          (loss.from.at.layout
+            ? `If your program knows '${name}', add it to the shape. `
+            : `If your program knows '${name}', say so with withShape. `) +
+          'If the object is another thing, use overwrite.',
+      );
+    }
+    if (this.#hasTypedValues) for (const [site, value] of this.#values) this.#requireSameKinds(site, value);
+  }
+
+  /** A part is compared with those in its place in collections of this name, or if none has been met, with all in fields of its name. */
+  #requireSameKinds(site: Site, value: Uint8Array): void {
+    walk(value, topOf(site.layout), (part, at) => {
+      const tag = part[0]!;
+      const tags = this.#storedTags.get(site.collection + at.path) ?? this.#storedTags.get(fieldLabel(site, at));
+      if (!tags || tags.has(tag)) return;
+      for (const [stored, from] of tags) {
+        // Java reads no float as a decimal, and an integer would drop the scale of one that was read as a number.
+        const isNarrowed =
+          stored === Tag.decimal &&
+          (at.layout ? KINDS[tag] === 'number' && this.#forms.has(formLabel(site, at)) : tag === Tag.float);
+        if (!isNarrowed && (at.layout || JSON_FORMS.get(stored) !== tag)) continue;
+        refuse(
+          site,
+          from,
+          `It has ${KINDS[tag]} at '${textOfKey(at.path)}', where ${nameOf(from)} has ${KINDS[stored]}. ` +
+            'Keep the type, as structuredClone does and JSON does not. To change it, use overwrite or declare a shape.',
+        );
+      }
+    });
+  }
+
+  #examine(): void {
+    for (const [site, object, meeting, isOwn] of this.#unexamined) {
+      walk(valueIn(object), topOf(site.layout), (part, at, fields) => {
+        const tag = part[0]!;
+        if (fields && meeting !== 'sample')
+          this.#met.push({ site, at, fields, isRemoved: meeting === 'removed', isOwn });
+        if (isStoredForm(part, at.layout) && (meeting !== 'sample' || tag === Tag.decimal))
+          entryOf(this.#forms, formLabel(site, at), () => new Set()).add(keyOfBytes(part));
+        this.#hasTypedValues ||= JSON_FORMS.has(tag);
+        if (isOwn && !JSON_FORMS.has(tag)) return;
+        entryOf(this.#storedTags, site.collection + at.path, () => new Map()).set(tag, site);
+        if (JSON_FORMS.has(tag)) entryOf(this.#storedTags, fieldLabel(site, at), () => new Map()).set(tag, site);
+      });
+    }
+    this.#unexamined = [];
+  }
+}
+
+/** Visits an encoded value and all its parts. */
+function walk(value: Uint8Array, at: Position, visit: (part: Uint8Array, at: Position, fields?: Fields) => void): void {
+  const kind = KINDS[value[0]!];
+  if (kind !== 'record' && kind !== 'collection') return visit(value, at);
+  const [fields, parts] = contentsOf(value);
+  visit(value, at, fields);
+  fields?.forEach((field, name) => walk(field, atField(at, name), visit));
+  parts?.forEach((part, i) => walk(part, value[0] === Tag.map && i % 2 === 0 ? atKey(at) : atElement(at), visit));
+}
+
+/** Names a part by its nearest field, and its steps into collections from there. A value that no field holds goes by its collection. */
+const fieldLabel = ({ collection }: Site, { name, path }: Position): string =>
+  name === '' ? collection + path : path.slice(path.lastIndexOf(`/${name}`));
+
+/** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
+function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
+  try {
+    return KINDS[value[0]!] === 'collection'
+      ? [undefined, new Reader(value.subarray(1)).all((part) => part.bytes())]
+      : [fieldsIn(value)];
+  } catch {
+    return [];
+  }
+}
+
+/** Fields of one name have the same stored forms if their records have the same shape, or none. */
+const formLabel = ({ collection }: Site, { name, holder }: Position): string =>
+  name === '' ? collection : `${holder?.signature ?? ''}/${name}`;
+
+function entryOf<K, V>(map: Map<K, V>, key: K, create: () => NoInfer<V>): V {
+  let value = map.get(key);
+  if (value === undefined) map.set(key, (value = create()));
+  return value;
+}
+
+const nameOf = ({ reader, key }: Site): string => `${reader.base.name}:${describeKey(key)}`;
+
+/** The value that was met may not have counted as read. The refusal rests on it, and so the cluster must confirm it. */
+function refuse(written: Site, met: Site, why: string): never {
+  met.reader.dependOn(met.key);
+  throw new MappingError(written.reader.base.name, describeKey(written.key), why, 'write');
+}
