@@ -1,5 +1,6 @@
 package dev.hawser.cli.recover;
 
+import dev.hawser.TransactionId;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.recovery.Losses;
@@ -47,9 +48,7 @@ record ReportText(Rebuild rebuild, List<SealedFolder> folders) {
         section(
                 text,
                 "These transactions are dropped whole, and may have been confirmed",
-                losses.dropped().stream()
-                        .map(attempt -> attempt.id().toString())
-                        .toList());
+                losses.dropped().stream().map(ReportText::idOf).toList());
         if (directory.layout().groupCount() > 1 && !losses.shares().isEmpty()) {
             text.append(
                     "%nOther commits of those shares may be torn too: if their outcomes have been forgotten, or their shares have moved since.%n"
@@ -79,7 +78,14 @@ record ReportText(Rebuild rebuild, List<SealedFolder> folders) {
 
     private static String describeTorn(Unshared commit) {
         return "%s at cluster time %d: groups %s have it, and groups %s lack it"
-                .formatted(commit.id(), commit.time(), commit.knownTo(), commit.missingFrom());
+                .formatted(idOf(commit), commit.time(), commit.knownTo(), commit.missingFrom());
+    }
+
+    /** Returns the id as applications show it. */
+    private static String idOf(Unshared work) {
+        return new TransactionId(
+                        work.id().owner(), work.id().origin(), work.id().birth())
+                .toString();
     }
 
     private static void section(StringBuilder text, String heading, List<String> lines) {

@@ -216,6 +216,7 @@ public final class SimulatedServer {
         private final SimulatedProcess owner;
         private final Mesh mesh;
         private final Disk mounted;
+        private final long meantFor = cluster.id();
 
         ServerWorld(SimulatedProcess owner, Mesh mesh, Disk mounted) {
             this.owner = owner;
@@ -254,7 +255,8 @@ public final class SimulatedServer {
 
         @Override
         public void joinCluster(long id) {
-            Violation.require(id == 0 || id == SimulatedCluster.CLUSTER_ID, () -> host() + " joined cluster " + id);
+            Violation.require(id == 0 || id == meantFor, () -> host() + " joined cluster " + id);
+            cluster.meshes().noteCluster(id(), id);
         }
 
         @Override

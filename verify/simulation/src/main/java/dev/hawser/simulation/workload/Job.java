@@ -35,6 +35,7 @@ public final class Job {
     private Model.@Nullable Attempt lastAttempt;
     private @Nullable Outcome<?> outcome;
     private Fate fate = Fate.UNKNOWN;
+    private List<Append> appended = List.of();
     private long time;
     private long firstRunNanos = Long.MAX_VALUE;
     private long lastRunNanos;
@@ -80,6 +81,11 @@ public final class Job {
     /** Returns the commit's time, if it has committed. */
     public long time() {
         return time;
+    }
+
+    /** Returns what its last run appended. */
+    public List<Append> appended() {
+        return appended;
     }
 
     /** Tells whether the other was decided between this one's first run and its own decision. */
@@ -153,6 +159,7 @@ public final class Job {
                     client.name(), audit.nowNanos(), id.toString(), attempt.snapshotTime(), reads, appends));
             audit.model().attempted(attempt);
             lastAttempt = attempt;
+            appended = appends;
             lastRunNanos = audit.nowNanos();
             firstRunNanos = Math.min(firstRunNanos, audit.nowNanos());
         }

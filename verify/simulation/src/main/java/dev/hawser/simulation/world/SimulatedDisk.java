@@ -42,7 +42,7 @@ public final class SimulatedDisk {
     }
 
     /** Unwinds a task whose process has ended under it. */
-    private static final class ProcessEnded extends Error {
+    public static final class ProcessEnded extends Error {
         private static final long serialVersionUID = 1;
     }
 

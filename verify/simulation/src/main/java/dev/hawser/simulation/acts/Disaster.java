@@ -1,0 +1,154 @@
+package dev.hawser.simulation.acts;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.placement.BalanceSettings;
+import dev.hawser.server.recovery.Losses;
+import dev.hawser.server.recovery.Rebuild;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.faults.Mover;
+import dev.hawser.simulation.faults.Nemesis;
+import dev.hawser.simulation.faults.Operator;
+import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.workload.Mix;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import dev.hawser.simulation.world.Violation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of its own runs through random faults, and an operator recovers it from some of its folders. The other servers run on, with
+ * a whole network. If the recovery claims to have lost nothing, the oracles judge both clusters as one. Otherwise all that is missing must
+ * be what it named.
+ */
+public final class Disaster {
+    private final Dice dice;
+    private final Timeline timeline;
+    private final SimulatedCluster cluster;
+    private final Stage stage;
+    private final SimulatedRecovery recovery;
+    private final List<SimulatedServer> sealed = new ArrayList<>();
+
+    public Disaster(Dice dice, Timeline timeline) {
+        this.dice = dice;
+        this.timeline = timeline;
+        Shape shape = Shape.draw(dice.fork());
+        timeline.note(() -> "act: a disaster, in " + shape);
+        cluster = new SimulatedCluster(shape, dice.fork(), timeline);
+        stage = Stage.set(cluster, shape.groups() + dice.between(0, 2), dice.fork());
+        recovery = new SimulatedRecovery(cluster, dice.fork());
+    }
+
+    /** Returns what the recovery said may be lost, or null if the folders had no directory and it refused. */
+    public @Nullable Losses play() {
+        boolean isMinorityLost = dice.chance(0.25);
+        var churn = new ShareChurn(cluster, dice.fork());
+        boolean sharesMove = runUntilSealed(isMinorityLost);
+        churn.stop();
+        Rebuild rebuild = recovery.build();
+        if (rebuild == null) {
+            Violation.require(!isMinorityLost, () -> "a majority of the folders is refused");
+            return null;
+        }
+        Losses losses = rebuild.losses();
+        timeline.note(losses::toString);
+        Violation.require(
+                losses.isEmpty() || !isMinorityLost, () -> "with a minority of the disks lost, it reports " + losses);
+        recovery.install(rebuild, chooseServers());
+        if (losses.isEmpty()) {
+            new Recovery(stage).play(List.of());
+            stage.audit().judge();
+            churn.check();
+        } else {
+            new LossCheck(stage, losses, sharesMove).play();
+        }
+        return losses;
+    }
+
+    /** Tells whether shares may have moved. */
+    private boolean runUntilSealed(boolean isMinorityLost) {
+        stage.planShares(dice.between(0, 2));
+        boolean balancing = dice.chance(0.2);
+        if (balancing) {
+            cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1, 0));
+        }
+        var crowd = new Crowd(cluster, stage.audit(), Mix.draw(dice, stage.shares(), false), dice.fork());
+        for (int left = dice.between(2, 4); left > 0; left--) {
+            crowd.add();
+        }
+        Operator operator = dice.chance(0.3) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
+        var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
+        Mover mover = cluster.shape().groups() > 1 && dice.chance(0.5)
+                ? new Mover(cluster, stage.firstShares(), dice.fork())
+                : null;
+        // A replica moves only to a server that has been up for five seconds.
+        timeline.runFor(
+                dice.scaled(Micros.ofMillis(500), Micros.ofSeconds(4)) + (operator == null ? 0 : Micros.ofSeconds(5)));
+        if (operator != null) {
+            operator.giveUp();
+        }
+        List<SimulatedServer> chosen = new ArrayList<>(cluster.stores());
+        if (isMinorityLost) {
+            nemesis.heal();
+            // The operator may have asked a server to stop, which takes a few seconds at most.
+            timeline.runFor(Micros.ofSeconds(operator == null ? 0 : 5));
+            cluster.servers().forEach(SimulatedServer::start);
+            cluster.await(this::areMembersReady, Micros.ofSeconds(20), () -> "the members get ready");
+            timeline.runFor(dice.between(0, 300_000));
+            chosen.removeAll(dice.some(cluster.shape().minority(), chosen));
+        } else {
+            chosen = dice.some(dice.between(1, cluster.servers().size()), cluster.servers());
+        }
+        boolean isAtOnce = dice.chance(0.6);
+        for (SimulatedServer server : chosen) {
+            if (recovery.seal(server)) {
+                sealed.add(server);
+            }
+            if (!isAtOnce) {
+                nemesis.heal();
+                timeline.runFor(dice.between(0, 400_000));
+            }
+        }
+        nemesis.heal();
+        timeline.runFor(dice.scaled(Micros.ofMillis(100), Micros.ofSeconds(2)));
+        if (mover != null) {
+            mover.stop();
+        }
+        crowd.stop();
+        crowd.clients().forEach(client -> client.process().kill());
+        return mover != null || balancing;
+    }
+
+    /** A server that has been removed never is. */
+    private boolean areMembersReady() {
+        return cluster.servers().stream()
+                .filter(SimulatedServer::isReady)
+                .findAny()
+                .filter(ready -> cluster.servers().stream()
+                        .allMatch(server ->
+                                server.isReady() || !ready.catalog().servers().contains(server.id())))
+                .isPresent();
+    }
+
+    /** Each server that was not sealed is replaced under its id, or runs on beside the new cluster and keeps greeting it. */
+    private List<SimulatedServer> chooseServers() {
+        List<SimulatedServer> servers = new ArrayList<>(sealed);
+        for (SimulatedServer server : cluster.servers()) {
+            if (dice.chance(0.5)) {
+                server.swapDisk(new SimulatedDisk(dice.fork()));
+                servers.add(server);
+            }
+        }
+        while (servers.stream().filter(server -> server.member().store()).count()
+                        < cluster.shape().replicas()
+                || servers.stream().noneMatch(server -> server.member().gateway())) {
+            servers.add(cluster.addServer(true, true));
+        }
+        return servers;
+    }
+}

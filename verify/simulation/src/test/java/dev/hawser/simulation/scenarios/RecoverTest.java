@@ -1,0 +1,195 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.checker.history.ListId;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.recovery.Losses;
+import dev.hawser.server.recovery.Rebuild;
+import dev.hawser.simulation.acts.Disaster;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.workload.Job;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.Timeline;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code hawser recover} makes of the folders that it is given. */
+class RecoverTest {
+    @Test
+    void randomFoldersAfterRandomFaultsLoseOnlyWhatIsNamed() {
+        List<Losses> reports = IntStream.rangeClosed(1, 80)
+                .parallel()
+                .mapToObj(RecoverTest::playDisaster)
+                .flatMap(Optional::stream)
+                .toList();
+
+        assertThat(reports).filteredOn(Losses::isEmpty).hasSizeGreaterThan(20);
+        assertThat(reports).anyMatch(losses -> !losses.torn().isEmpty());
+    }
+
+    private static Optional<Losses> playDisaster(int seed) {
+        try {
+            return Optional.ofNullable(new Disaster(new Dice(seed), new Timeline(null)).play());
+        } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError("seed " + seed, failure);
+        }
+    }
+
+    /** At each step, some groups have the attempt only in their logs' tails, or have prepared it, or have committed it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aCommitThatThePowerCutsShortIsWholeOrAbsentWithOneDiskLost(int step) {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient client = story.connect();
+        var cut = story.atStep(
+                step,
+                sending -> story.cluster.timeline().after(0, () -> {
+                    story.cluster.servers().forEach(SimulatedServer::cutPower);
+                    client.process().kill();
+                }));
+        story.startAppending(client, story.newLists(story.shares));
+        story.await(cut);
+        story.passMillis(1);
+
+        assertThat(recover(story, 1, 2).losses().isEmpty()).isTrue();
+        story.recoverAndJudge();
+    }
+
+    @Test
+    void aCommitThatOneGroupHasLostIsNamedAsTornAndOnlyThatGroupsShareIsClosed() {
+        var story = new Scenario(1, 2, 2);
+        SimulatedClient client = story.connect();
+        story.append(client, story.newLists(story.shares));
+        story.passMillis(1_100);
+        SimulatedServer rolledBack = story.leaderOf(story.shares.get(1));
+        SimulatedDisk snapshot = rolledBack.disk().copy();
+        List<ListId> lists = story.newLists(story.shares);
+        Job move = story.append(client, lists);
+        client.process().kill();
+        story.passMillis(20);
+        rolledBack.swapDisk(snapshot);
+
+        Losses losses = recover(story, 1, 2).losses();
+
+        assertThat(losses.torn()).singleElement().satisfies(torn -> {
+            assertThat(torn.time()).isEqualTo(move.time());
+            assertThat(torn.missingFrom()).containsExactly(2);
+        });
+        assertThat(losses.shares()).extracting(ShareEntry::name).containsExactly(story.shares.get(1));
+        story.cluster.awaitReady();
+        assertThat(story.length(story.connect(story.shares.get(0)), lists.get(0)))
+                .isOne();
+    }
+
+    @Test
+    void aRolledBackVolumeThatAWitnessHasOutlivedMakesNoMajority() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient client = story.connect();
+        story.passMillis(1_100);
+        SimulatedDisk snapshot = story.cluster.server(2).disk().copy();
+        story.append(client, story.newLists(story.shares));
+        story.passMillis(1_500);
+        client.process().kill();
+        story.cluster.server(2).swapDisk(snapshot);
+
+        assertThat(reasons(recover(story, 1, 2))).contains("Server 2: Its disk was rolled back");
+    }
+
+    @Test
+    void aCopiedFolderMakesNoMajorityThoughItsLogIsUsed() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient client = story.connect();
+        story.cluster.server(1).cutPower();
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(client, lists);
+        client.process().kill();
+        story.cluster.server(2).swapDisk(story.cluster.server(2).disk().copyOfFiles());
+
+        assertThat(reasons(recover(story, 1, 2))).contains("Server 2: The data folder is a copy");
+        story.cluster.awaitReady();
+        assertThat(story.length(story.cluster.connect(story.cluster.newOperatorsTool(), story.shares), lists.get(0)))
+                .isOne();
+    }
+
+    @Test
+    void formerVotersMakeNoMajority() {
+        var story = new Scenario(3, 3, 1);
+        story.passMillis(1_100);
+        SimulatedDisk formerVoter = story.cluster.server(1).disk().copy();
+        story.cluster.addServer(true, false).start();
+        story.cluster.awaitReady();
+        SimulatedClient operator = story.cluster.newOperatorsTool();
+        story.await(operator.hawser().adminAsync("remove", "{\"server\":1}"));
+        story.cluster.await(
+                () -> !story.gateway().catalog().servers().contains(1), Micros.ofSeconds(30), () -> "server 1 leaves");
+        story.cluster.server(1).swapDisk(formerVoter);
+
+        assertThat(reasons(recover(story, 1, 2))).contains("Only 1 of its 3 voters", "Server 5: It is not among");
+    }
+
+    @Test
+    void aClusterSucceedsAllBeforeItUntilOneRecoveryLosesSomething() {
+        var story = new Scenario(3, 3, 1);
+        long first = story.gateway().catalog().cluster();
+        recover(story, 1, 2);
+        story.cluster.awaitReady();
+        recover(story, 2, 3);
+        story.recoverAndJudge();
+
+        Provenance third = recover(story, 1).directory().provenance();
+        story.cluster.awaitReady();
+        Provenance fourth = recover(story, 1, 2, 3).directory().provenance();
+
+        assertThat(List.of(first, first + 1)).allMatch(third::succeeds);
+        assertThat(third.outcomesFrom()).isZero();
+        assertThat(List.of(first, first + 1, first + 2)).noneMatch(fourth::succeeds);
+        assertThat(fourth.outcomesFrom()).isEqualTo(fourth.startTime());
+    }
+
+    @Test
+    void storesThatWereNotGivenTheNewClusterStartNoEmptyGroup() {
+        var story = new Scenario(3, 3, 1);
+        recover(story, 1, 2, 3);
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.swapDisk(new SimulatedDisk(new Dice(store.id())));
+            store.start();
+        }
+        story.passMillis(10_000);
+
+        assertThat(story.cluster.stores()).allMatch(store -> store.catalog().cluster() != 0 && !store.isReady());
+    }
+
+    /** Seals these servers' folders, gives all others empty disks, and starts the new cluster. */
+    private static Rebuild recover(Scenario story, int... sealed) {
+        List<SimulatedServer> servers = story.cluster.servers();
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        for (SimulatedServer server : servers) {
+            if (IntStream.of(sealed).anyMatch(id -> id == server.id())) {
+                recovery.seal(server);
+            } else {
+                server.swapDisk(new SimulatedDisk(new Dice(server.id())));
+            }
+        }
+        Rebuild rebuild = Objects.requireNonNull(recovery.build());
+        recovery.install(rebuild, servers);
+        return rebuild;
+    }
+
+    private static String reasons(Rebuild rebuild) {
+        return rebuild.losses().groups().stream()
+                .map(Losses.Group::reasons)
+                .toList()
+                .toString();
+    }
+}
