@@ -19,3 +19,6 @@ The simulation shows this with 30 writers whose bodies wait up to 60 ms for a th
 It also shows with one server, no TLS and no fault, on busy cores: of 400 connections in one process with bodies of 70 ms, 272 had no commit while 63 had two or three, and in a second run 238 and 75.
 Writers were served evenly when the audit had the cores to itself (five to seven commits each), and when there were 100, with bodies of 40 ms or of 250 ms, though in the last case a round outlasts the deadline. Three quick writers kept their share beside three of 50 or 200 ms, and beside the latter also through pauses of the server. Every sum was right.
 That unevenness had [another cause](served-writers-pass-those-who-wait.md).
+
+**A second cause** showed when the deletion of the force shifted the story's random draws. With bodies that wait up to 150 ms, hardly any lease is short enough to be measured, so rests still began for writers that had asked for little by chance. On 0.3.0 the story fails for 3 of 12 seeds, and in one run a writer had 11 commits to the others' 5 to 7.
+A rest now ends as soon as a turn that it favours takes a third as long as the turn that caused it. All 12 seeds then gave 5 to 7. Feeding those turns into the group's measure did as well, but that measure would then stay high, as only rests refresh it. The cost is that one hiccup of a quick writer ends a rest early. It was not measured on real processes.
