@@ -20,3 +20,7 @@ Do new seeds still find bugs after all the fixes? We meant to run 100,000 on the
 - In 7000793, a stand-in rightly stopped after such a force, and no command was lost.
 
 So the storm forces where an operator would be accepting a loss, and then demands that there is none. A second person traced the three seeds that are named here, and found no commit lost that a server in reach had. The real command would lose the same. The test is unchanged. These seeds are not among those that the build runs.
+
+## Since then
+
+The force [has been deleted](deleting-the-force.md), and the storms that failed went with it. The check after a recovery now allows the refusal of seed 1100316196, and demands that the next call commits. That seed takes another course on the new code, and its wait of 4 s is still not traced.

@@ -28,3 +28,5 @@ and 1,000 random runs from old logs, with restarts, cuts and more forces, lost n
 **Review.** A fourth person broke the assumption once. A log that ended in a deposed leader's change of members was applied up to there at once, though its replica then lost the election and the group had other commands at those places.
 Now nothing counts as committed for that until the replica has won (`ForcingTest.anOldLogThatLosesTheElectionHasCommittedNothingOfItsOwn`, which failed before). If it wins, and is then outvoted before its first entry is committed,
 it stops by reading, as any replica does that a force has left behind. Reading found no way to two leaders in one term, as the wanted voters are odd in number. The first reproduction was run again on real servers, and the group started.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

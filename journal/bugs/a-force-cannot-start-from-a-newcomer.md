@@ -24,3 +24,5 @@ So could another newcomer. It therefore stands only if every other member has to
 **Review.** A tester emptied the disks of all voters on real servers as soon as the newcomer had applied its first entries, once with three replicas and once with one. Both times the newcomer took a vote after the force, and all 50 commits were kept. Two newcomers, and voters out of reach, were only read.
 
 **Review.** A tester read the rule for an even number of voters and found no fault, but could not hold real servers in that state in three tries. In a fourth run, with the second of two moves under way, all servers but its newcomer lost their disks, and the force kept all 50 commits.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -33,3 +33,5 @@ At first only a running replica remembered that it was forced, so the third case
 The harsh seeds had never forced a group. A quarter of them now end with the act `ForcedMoves`, which found a sixth way. A source that had also lost the calling off of the move before took its copy back for that move, and served it for a tick. `norDoesOneThatHasAlsoLostTheCallingOffOfTheMoveBefore` failed before that was mended.
 
 **Review.** A third person found two more ways to lose commits, which are mended: [a forced directory that has lost a move](a-forced-directory-forgets-a-move.md), and [late news of a calling off](a-late-calling-off-revives-a-sealed-copy.md). Reading, and 1,500 harsh seeds, showed no harm to a share that moves without a force. Both first reproductions were run again, and pass.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -18,3 +18,5 @@ The bounds on the lists of eras were tried as well, and needed no fix. A group t
 Such a copy [no longer stops a fork of the directory](former-voters-revive-a-group.md), but its server still stops a data group that has lost commits.
 
 **Review.** A second person read the rule, and ran 1,200 random runs with repeated forces of all groups and a gateway that slept through some. Nothing failed.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -17,3 +17,5 @@ A restore also asks whether any id has been fenced. By reading, a lost fence can
 **Test.** `LostFenceTest`, whose two stories failed without the question, and `LedgerTest.theHighestFencedBirthOutlastsItsRecordAndACheckpoint`. No story sets the clocks apart.
 
 **Review.** A tester repeated the first case once on real servers. The attempt aborted, and the id resolved as *nothing written* both times. Nothing else was tried.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -17,3 +17,5 @@ Reports: none. Harm: wrong answer. State: fixed.
 **Review.** A second person forced one group three times, in four ways and twelve seeds each. That broke the first fix in 21 of the 24 runs in which the old leader was cut off and not restarted. That leader keeps its vote and ignores the order, and the empty replica skipped from term 0, which after an earlier force may not reach the group's term. With the rule for replicas that it meets, all 48 runs pass, as do 500 harsh seeds. `LostFilesTest.aSecondForceThatOnlyAnEmptyReplicaObeysDoesNotUseALostTerm` failed before.
 
 **Review.** A third person took the rule for replicas that it meets out again, and that story still passed, as the order now carries the term of the best surveyed log. The rule stays for a replica whose term is far beyond its log. `LostFilesTest.aForceDoesNotUseALostTermThatFollowsOneWhichNoSurveyedLogShows` holds that case, and has two leaders in one term without the rule.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -1,6 +1,6 @@
 # A forced old replica takes its group back from the server that it was drained to
 
-Reports: none. Harm: lost data. State: partly fixed.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the fix for [a drain that a force has lost](a-forced-directory-forgets-a-drain.md).
 
@@ -45,4 +45,4 @@ In stories only, the tester showed the two cases of the third way. In one more, 
 Also, `force-rejoin` reports success while the leader still waits, and a client that was started just then was closed for good. If the server that a leader waits for dies, `status` blames a gateway's network.
 The expected failure is `nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet`. The advice and the early success [have been mended](status-advises-giving-up-a-rightful-force.md). Five replicas and slow holders were not tried on real servers.
 
-**For users.** If you force a group on copies from before one of its replicas moved, while its other servers still run out of reach, what those confirm can be lost if the directory is forced too, or if one more of them goes back to an old copy and the rest are silent when the sides meet, so make sure that the missing servers are off before you force.
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

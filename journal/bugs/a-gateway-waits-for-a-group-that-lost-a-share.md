@@ -15,3 +15,5 @@ Reports: none. Harm: hang. State: fixed.
 **Test.** `LostMoveTest.aGatewayFindsAShareThatHasLeftAGroupWhichHasLostAllTraceOfIt`, which failed before the fix.
 
 **Review.** A second person replayed the seed 1047002349 on the code that it had failed on. It fails there, and passes with this fix alone.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

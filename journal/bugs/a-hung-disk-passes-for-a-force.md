@@ -18,3 +18,5 @@ The gap is still the only sign of a force. A thousand elections in a row that ar
 **Review.** A tester repeated the first case on real servers. With hurried clocks the disk hung for over 50 minutes, the term went from 4 to 9, and the witness then stopped the group.
 Eight more outages of 15 s began during an election. The disk recovered or was slow, its server died, the old leader returned, the link was cut, or two servers restarted. Each cost at most six terms and lost no commit.
 Every group had a leader within 1.2 s of the end, or 8 s with the restarts. Five voters, and a force during such an outage, were not tried.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -15,3 +15,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Test.** `LostMoveTest.aLateWordThatTheMoveWasCalledOffTakesNoCommitFromItsTarget`, which failed before the fix.
 
 **Review.** A tester only read the change, and found no fault.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

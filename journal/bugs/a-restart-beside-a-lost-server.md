@@ -17,4 +17,4 @@ A server that is stopped on purpose could leave the end of its log and its vote 
 
 **Test.** `RestartBesideALostServerTest.theTwoThatRunServe` is expected to fail. The story beside it shows that the group serves once the first server is back.
 
-**For users.** If one of a group's three servers is down and a second restarts, the group stops until the first is back or an operator runs `force-rejoin`, which can lose commits; with five replicas it goes on.
+**For users.** If one of a group's three servers is down and a second restarts, the group stops until the first is back or an operator runs `hawser recover`; with five replicas it goes on.

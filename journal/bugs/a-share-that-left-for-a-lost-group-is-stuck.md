@@ -16,3 +16,5 @@ If there is none, `status` names the share, and it can be deleted. The wait is n
 **Test.** The four stories of `ForgottenMoveTest` about a lost group. Three failed before the fix, and `aShareThatHasPassedThroughALostGroupIsNotTakenBackByItsFirst` fails without the wait.
 
 **Review.** A tester made a forced directory lose an added group on real servers, once, with one replica. A share that had passed through that group kept all its commits. `status` named the one that had stayed there, and it could be deleted.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

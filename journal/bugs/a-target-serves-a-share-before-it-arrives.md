@@ -15,3 +15,5 @@ Reports: none. Harm: lost data. State: fixed.
 **Test.** `LostMoveTest.aTargetConfirmsNothingBeforeTheFirstPieceOfAShareThatWasSetAside` and `norDoesOneWhoseCopyOfTheDirectoryLacksTheShare`, which failed before the fix.
 
 **Review.** The first fix asked the leader's copy of the directory, and a second person showed that the bug remained if that copy lacked the share. A third read the present fix and ran 1,500 harsh seeds, and it held.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

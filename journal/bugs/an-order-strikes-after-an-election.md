@@ -17,3 +17,5 @@ One voter got no entries, lost that leader, and was then forced by the order tha
 An order that arrives only after the vote, at a replica that never hears the new leader, knows no more than its survey. That is [a force on one side of a split](a-replaced-run-wakes-and-counts.md).
 
 **Review.** A tester only read the change, and found no fault.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -15,3 +15,5 @@ Reports: B4. Harm: wrong answer. State: fixed.
 **Test.** `ForcingTest.aGroupWhoseLeaderTheGatewayCannotReachIsNotForced`, which is the first reproduction, and failed before the fix.
 
 **Review.** A second person read the fix for an order that waits in a replica that is starting, and a leader on the far side of a partition, and found no fault.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -29,7 +29,7 @@ The directory could tell group 1 the true number afresh. It would first have to 
 `ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
 On six real stores, two of the directory's three were killed. Ten unused ids resolved, ten were adopted, twenty races of maker and adopter each had one commit, and the first twenty stayed shut in a group that was added later.
 
-**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed and after some forces.
+**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed or if an earlier release had forced group 1.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
 

@@ -15,3 +15,5 @@ Reports: K46. Harm: hang. State: fixed.
 **Test.** `RejoiningTest.aGroupThatWasForcedBelowItsFloorTakesAStandInWithoutAnotherForce`, which failed before the fix.
 
 **Review.** A second person read the change beside the later rule that a force skips terms, and found no clash. The skip begins at the floor's term.
+
+**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

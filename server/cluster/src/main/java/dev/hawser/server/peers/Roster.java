@@ -18,6 +18,6 @@ public interface Roster {
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);
 
-    /** Returns the version of this server's copy of the directory, as a number that also rises across a force, or 0 if it has none. */
+    /** Returns the version of this server's copy of the directory, as the groups' logs have it, or 0 if it has none. */
     long risingVersion();
 }

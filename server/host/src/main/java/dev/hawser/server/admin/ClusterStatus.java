@@ -32,15 +32,6 @@ public record ClusterStatus(
         List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest) {
 
-    /** Tells whether the group has a leader, and one that waits neither for other servers nor for an operator. */
-    public boolean serves(GroupStatus group) {
-        String subject = "group " + group.group() + " has ";
-        return group.leader() != 0
-                && problems.stream()
-                        .noneMatch(problem -> problem.startsWith(subject + "a forced leader")
-                                || problem.startsWith(subject + "two histories"));
-    }
-
     /**
      * How the load is spread.
      *

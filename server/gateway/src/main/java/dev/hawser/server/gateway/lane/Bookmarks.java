@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bookmarks {
     public static final Problem LOST = new Problem(
             Problem.Code.LOST_HISTORY,
-            "the cluster has lost a part of what the client has seen, as it was forced or its disks were put back; connect afresh");
+            "the cluster has lost a part of what the client has seen, as its disks were put back; connect afresh");
 
     private final Routes routes;
     private final long session;
