@@ -163,9 +163,9 @@ class ArchitectureTest {
                 .check(HAWSER);
     }
 
-    /** ReadRecords only asks whether a record is in its tables, and never iterates over them, so no answer depends on a hash. */
+    /** WeakIdentityMap only finds an instance, and cannot be iterated over, so no answer depends on a hash. */
     private static boolean isLookUpByIdentity(JavaAccess<?> access) {
-        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.ReadRecords")
+        return access.getOriginOwner().getName().equals("dev.hawser.client.mapping.WeakIdentityMap")
                 && access.getName().equals("identityHashCode");
     }
 

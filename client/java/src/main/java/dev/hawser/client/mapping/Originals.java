@@ -28,7 +28,11 @@ final class Originals {
     /** Objects that hide nothing. They matter only as rivals of one that does, so they are not looked into before such a one is met. */
     private final List<Runnable> deferred = new ArrayList<>(0);
 
+    /** Deletes whose objects have not been looked up. Those matter only to a run that writes a built record. */
+    private final List<Runnable> deletes = new ArrayList<>(0);
+
     private boolean metHiddenParts;
+    private boolean metBuiltRecord;
 
     /** An object's place in the run. */
     record Place(ShareWriter share, Key key) {
@@ -67,7 +71,7 @@ final class Originals {
         MappingException refusal(RecordCodec built, String reason) {
             read();
             return built.refusal("may be a copy of the " + type.name() + (place == null ? "" : " in " + place)
-                    + ", and would lose what this version cannot see of its fields "
+                    + ". It would lose what this version cannot see of its fields "
                     + RecordCodec.namesIn(hidden.array())
                     + ". " + reason);
         }
@@ -111,6 +115,15 @@ final class Originals {
         note(place, records, true);
     }
 
+    /** Runs the look-up of a deleted object as soon as the run has a built record, which may be now. */
+    void onceRecordIsBuilt(Runnable lookUp) {
+        if (metBuiltRecord) {
+            lookUp.run();
+        } else {
+            deletes.add(lookUp);
+        }
+    }
+
     /** Notes the records in a field of a record that was read at any time, and is being written. */
     void noteCarried(Codec field, Slice stored) {
         noteRead(null, visitor -> visitor.visitValue(field, stored));
@@ -119,6 +132,10 @@ final class Originals {
     /** Returns the stored fields whose hidden parts a built record takes, or null if it is new. Throws if that is not certain. */
     @Nullable
     Slice sourceOf(RecordCodec type, Object built) {
+        if (!metBuiltRecord) {
+            metBuiltRecord = true;
+            deletes.forEach(Runnable::run);
+        }
         Family family = familyOf(type);
         ByteBuffer identity = type.identityOf(built);
         Original unidentified = identity == null ? family.firstHiding : family.firstHidingWithoutIdentity;

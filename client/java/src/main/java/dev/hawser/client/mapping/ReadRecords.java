@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ final class ReadRecords {
     /** Lets equal reads share one copy of large fields. */
     private static final Map<Copy, WeakReference<Copy>> COPIES = new WeakHashMap<>();
 
-    /** Spares all look-ups that cannot succeed while programs of only one version run. */
-    private static volatile boolean anyHides;
+    /** Spares all look-ups that cannot succeed while programs of only one version run. It changes no answer. */
+    private static final AtomicBoolean ANY_HIDES = new AtomicBoolean();
 
     /**
      * What a record was read from.
@@ -62,7 +63,9 @@ final class ReadRecords {
 
     /** Notes that a record was read from fields of which a part is hidden from it. */
     static void rememberHiding(Object record, Slice fields) {
-        anyHides = true;
+        if (!anyHides()) {
+            ANY_HIDES.set(true);
+        }
         remember(record, new Origin(copyOf(fields), Set.of()));
     }
 
@@ -73,12 +76,12 @@ final class ReadRecords {
 
     /** Returns whether this very instance was read, and something is hidden from it at any depth. */
     static boolean hides(Object record) {
-        Origin origin = anyHides ? originOf(record) : null;
+        Origin origin = anyHides() ? originOf(record) : null;
         return origin != null && origin.hides();
     }
 
     static boolean anyHides() {
-        return anyHides;
+        return ANY_HIDES.get();
     }
 
     private static Copy copyOf(Slice fields) {
