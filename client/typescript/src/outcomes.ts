@@ -16,6 +16,7 @@ export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingC
  * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
  * - `slowLink`: round trips to the gateway take too long for its deadline.
  * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.
+ * - `readOnly`: an operator has made the cluster read-only, as for a last backup. Reads and resolves go on.
  */
 export type RefusalReason =
   | 'unavailable'
@@ -25,6 +26,7 @@ export type RefusalReason =
   | 'staleView'
   | 'slowLink'
   | 'clusterFull'
+  | 'readOnly'
   | 'denied'
   | 'tooLarge'
   | 'invalid'

@@ -5,6 +5,7 @@ import { ScriptedGateway } from './support/scripted-gateway.js';
 const SUBMIT = 5;
 const ABANDONED = 4;
 const CLUSTER_FULL = 11;
+const READ_ONLY = 15;
 
 async function yardWithRewrites() {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
@@ -124,12 +125,15 @@ test('an attempt that a group did not get in time is no conflict', async () => {
   expect(await outcome).toMatchObject({ status: 'refused', reason: 'unavailable' });
 });
 
-test('a full cluster is named, and the body is not run again', async () => {
+test.each([
+  [CLUSTER_FULL, 'clusterFull'],
+  [READ_ONLY, 'readOnly'],
+])('the denial %i is named %s, and the body is not run again', async (denial, reason) => {
   const { gateway, rewrite, submits } = await yardWithRewrites();
   const { id, outcome } = rewrite({});
   await vi.advanceTimersByTimeAsync(1);
-  await gateway.deny(id, 'slot', 7, CLUSTER_FULL);
+  await gateway.deny(id, 'slot', 7, denial);
 
-  expect(await outcome).toMatchObject({ status: 'refused', reason: 'clusterFull' });
+  expect(await outcome).toMatchObject({ status: 'refused', reason });
   expect(submits()).toBe(1);
 });

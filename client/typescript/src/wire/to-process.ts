@@ -33,6 +33,7 @@ const DENIALS = [
   'moved',
   'shareDeleted',
   'outOfBounds',
+  'readOnly',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy', 'resumedCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;

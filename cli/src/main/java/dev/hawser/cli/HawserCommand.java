@@ -7,6 +7,7 @@ import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
 import dev.hawser.cli.admin.MoveCommand;
+import dev.hawser.cli.admin.ReadOnlyCommand;
 import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
             GrowCommand.class,
             MoveCommand.class,
             BalanceCommand.class,
+            ReadOnlyCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -105,6 +105,30 @@ class BackupTest {
     }
 
     @Test
+    void aLastBackupUnderLoadHasEveryCommitAndCanBeUndone() {
+        Set<Long> confirmed;
+        try (var cluster = TestCluster.start(3);
+                var tellers = new Tellers(cluster.connect(), 3)) {
+            hawser("backup", "--last", "-c", cluster.addresses(), file).succeeded();
+
+            assertThat(hawser("status", "-c", cluster.addresses()).failed()).contains("the cluster is read-only");
+            assertThatThrownBy(tellers::openBranch).hasMessageContaining("read-only");
+            confirmed = tellers.finishWithRefusals(RefusalReason.READ_ONLY);
+
+            hawser("read-only", "off", "-c", cluster.addresses()).succeeded();
+            try (var later = new Tellers(cluster.connect(), 4)) {
+                assertThat(later.confirmed()).isNotEmpty();
+            }
+        }
+
+        try (var restored = TestCluster.start(SMALL)) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            assertThat(Tellers.audit(restored.connect())).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
     void aShareCreatedBehindTheBackupsBackIsInTheCut() throws IOException {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser application = cluster.connect();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.ReadContext;
+import dev.hawser.RefusalReason;
 import dev.hawser.Share;
 import dev.hawser.TransactionOptions;
 import java.time.Duration;
@@ -75,6 +76,15 @@ final class Tellers implements AutoCloseable {
         close();
         assertThat(failures).isEmpty();
         assertThat(audit(hawser)).isEqualTo(confirmed);
+    }
+
+    /** Stops, checks that some transfers have failed and all for one reason, and returns the others. */
+    Set<Long> finishWithRefusals(RefusalReason reason) {
+        close();
+        assertThat(failures)
+                .isNotEmpty()
+                .allMatch(failure -> failure instanceof Outcome.Refused<?> refused && refused.reason() == reason);
+        return confirmed();
     }
 
     /** Checks that the money adds up, and returns the receipts. */

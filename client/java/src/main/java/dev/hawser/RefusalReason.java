@@ -16,6 +16,8 @@ public enum RefusalReason {
     SLOW_LINK,
     /** It would grow the data, and some server's memory is full. Reads, deletes and writes that need no more room go on. */
     CLUSTER_FULL,
+    /** An operator has made the cluster read-only, as for a last backup. Reads and resolves go on. */
+    READ_ONLY,
     /** The token does not grant what it needs. */
     DENIED,
     /** It, or one of its objects, is over the size limit. */

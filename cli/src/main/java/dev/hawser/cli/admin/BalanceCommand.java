@@ -14,11 +14,6 @@ import picocli.CommandLine.Parameters;
                 "It is on in a new cluster. While it is off, shares move only by 'hawser move' and no group is added"
                         + " unasked. Servers are still drained, and given equal numbers of replicas and leaders.")
 public final class BalanceCommand extends PrintingCommand {
-    enum Position {
-        ON,
-        OFF
-    }
-
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 

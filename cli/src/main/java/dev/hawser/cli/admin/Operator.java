@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A connection over which an operator's commands go. */
-final class Operator implements AutoCloseable {
+public final class Operator implements AutoCloseable {
     private static final Duration FIRST_TRY = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(500);
 
@@ -27,7 +27,7 @@ final class Operator implements AutoCloseable {
         hawser = connect(cluster);
     }
 
-    Operator(Hawser hawser) {
+    public Operator(Hawser hawser) {
         this.hawser = hawser;
     }
 
@@ -69,14 +69,14 @@ final class Operator implements AutoCloseable {
     }
 
     /** Gives an order, and returns the cluster's answer. */
-    String order(String command, Order order) {
+    public String order(String command, Order order) {
         Order.Done done = Json.read(hawser.admin(command, Json.write(order)), Order.Done.class);
         orderedAtVersion = done.directoryVersion();
         return done.message();
     }
 
     /** Waits until the status is as wanted, and tells of each change in the progress meanwhile. */
-    ClusterStatus await(Predicate<ClusterStatus> wanted, Duration patience, Consumer<String> progress) {
+    public ClusterStatus await(Predicate<ClusterStatus> wanted, Duration patience, Consumer<String> progress) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         String told = "";
         while (true) {

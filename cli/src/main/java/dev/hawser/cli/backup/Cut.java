@@ -63,6 +63,11 @@ public final class Cut {
      * @throws IllegalStateException if there was no whole cut within the patience
      */
     public static Cut take(Hawser hawser, Duration patience) {
+        return takeThrough(0, hawser, patience);
+    }
+
+    /** Takes a cut that also has every commit up to a time, whether or not that was confirmed. */
+    static Cut takeThrough(long time, Hawser hawser, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
@@ -119,6 +124,9 @@ public final class Cut {
                 }
             } else if (doubtful.isPresent()) {
                 obstacle = "a commit to the share " + doubtful.get().name() + " is in doubt";
+                LockSupport.parkNanos(DOUBT_POLL.toNanos());
+            } else if (snapshot.time() < time && !copies.isEmpty()) {
+                obstacle = "the gateway has not reached the time of the last commit";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
                 return new Cut(snapshot.time(), copies);

@@ -9,7 +9,9 @@ import dev.hawser.server.admin.ClusterStatus.Balance;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.ReadOnlyStatus;
 import dev.hawser.server.directory.Provenance.Phase;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.testkit.TestCluster;
 import java.util.ArrayList;
@@ -167,6 +169,7 @@ class LargeSharesTest {
                 1,
                 0,
                 Phase.RESTORING,
+                new ReadOnlyStatus(ReadOnly.NEVER, List.of(), 0),
                 List.of(),
                 true,
                 balance,

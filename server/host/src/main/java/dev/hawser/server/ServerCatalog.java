@@ -12,6 +12,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
@@ -113,6 +114,12 @@ final class ServerCatalog implements Catalog {
     public int groupCount() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.layout().groupCount();
+    }
+
+    @Override
+    public ReadOnly readOnly() {
+        Directory directory = control.copy().latest();
+        return directory == null ? ReadOnly.NEVER : directory.readOnly();
     }
 
     @Override

@@ -211,6 +211,10 @@ final class Diagnosis {
                 refused(
                         RefusalReason.CLUSTER_FULL,
                         "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.");
+            case READ_ONLY ->
+                refused(
+                        RefusalReason.READ_ONLY,
+                        "An operator has made the cluster read-only. Run it again once that has ended, or on the cluster that replaces it.");
             case ID_UNUSABLE ->
                 refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
             default ->

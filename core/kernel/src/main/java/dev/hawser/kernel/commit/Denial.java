@@ -43,7 +43,9 @@ public record Denial(
         /** It uses a share that has been deleted. */
         SHARE_DELETED(false),
         /** A counter lies outside the bounds that it sets. */
-        OUT_OF_BOUNDS(false);
+        OUT_OF_BOUNDS(false),
+        /** An operator has made the cluster read-only. */
+        READ_ONLY(false);
 
         private final boolean worthRetrying;
 

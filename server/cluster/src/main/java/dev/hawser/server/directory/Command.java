@@ -167,6 +167,8 @@ public sealed interface Command extends Message {
                 if (earlier != null && earlier.deleting()) {
                     throw new Refusal(
                             Problem.Code.UNAVAILABLE, "an earlier share '" + name + "' is still being deleted");
+                } else if (earlier == null) {
+                    directory.readOnly().refuseIfOn("no share can be created");
                 }
             }
             Map<String, Long> restored = new HashMap<>();
@@ -263,6 +265,8 @@ public sealed interface Command extends Message {
             if (groups > count && stores.version() > 0 && stores.members().isEmpty()) {
                 throw new Refusal(Problem.Code.UNAVAILABLE, "the stores have yet to take over the time of group 1");
             }
+            // A new group would take writes until it had heard, and a share could move there meanwhile.
+            state.directory().readOnly().refuseIfOn("no group can be added");
             long era = state.directory().history().bookmark().era();
             return state.with(state.layout().growTo(groups, state.fencedThrough(), era));
         }
@@ -318,6 +322,21 @@ public sealed interface Command extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(15).writeBoolean(on);
+        }
+    }
+
+    /** Has the cluster refuse writes, or take them again. */
+    record SetReadOnly(ReadOnly order) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            long orderedAt =
+                    Math.max(order.orderedAt(), state.directory().readOnly().orderedAt() + 1);
+            return state.with(state.directory().with(new ReadOnly(order.on(), orderedAt)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            order.write(out.writeByte(90));
         }
     }
 
@@ -507,6 +526,9 @@ public sealed interface Command extends Message {
                 Refusal.unless(shares.deleted().contains(share), "no share has ever had the id %d", share);
                 return state;
             }
+            if (!entry.deleting()) {
+                state.directory().readOnly().refuseIfOn("no share can be deleted");
+            }
             if (entry.isMoving()) {
                 throw new Refusal(
                         Problem.Code.UNAVAILABLE,
@@ -646,6 +668,7 @@ public sealed interface Command extends Message {
             case 81 -> new SettleStores(in.readInt(), in.readInt(), in.readVarint());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
+            case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };
     }

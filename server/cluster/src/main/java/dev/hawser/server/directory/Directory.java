@@ -17,7 +17,8 @@ public record Directory(
         History history,
         Provenance provenance,
         Layout layout,
-        Shares shares) {
+        Shares shares,
+        ReadOnly readOnly) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -41,7 +42,8 @@ public record Directory(
                 History.FOUNDED,
                 provenance,
                 Layout.founded(founding),
-                Shares.NONE);
+                Shares.NONE,
+                ReadOnly.NEVER);
     }
 
     /**
@@ -58,13 +60,13 @@ public record Directory(
     }
 
     Directory with(History next) {
-        return new Directory(cluster, secret, placement, next, provenance, layout, shares);
+        return new Directory(cluster, secret, placement, next, provenance, layout, shares, readOnly);
     }
 
     Directory with(Provenance next) {
         return next.equals(provenance)
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), next, layout, shares);
+                : new Directory(cluster, secret, placement, history.next(), next, layout, shares, readOnly);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -77,13 +79,17 @@ public record Directory(
     Directory with(Layout next) {
         return next.equals(layout)
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), provenance, next, shares);
+                : new Directory(cluster, secret, placement, history.next(), provenance, next, shares, readOnly);
     }
 
     Directory with(Shares next) {
         return next.revision() == shares.revision()
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), provenance, layout, next);
+                : new Directory(cluster, secret, placement, history.next(), provenance, layout, next, readOnly);
+    }
+
+    Directory with(ReadOnly next) {
+        return new Directory(cluster, secret, placement, history.next(), provenance, layout, shares, next);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
@@ -96,6 +102,7 @@ public record Directory(
         layout.write(out);
         shares.write(out, knownRevision);
         layout.storeSet().write(out);
+        readOnly.write(out);
         return out.toSlice();
     }
 
@@ -117,8 +124,11 @@ public record Directory(
         Shares shares = known.read(in);
         // The directories of folder format 5 end here.
         layout = in.hasMore() ? layout.with(StoreSet.read(in)) : layout;
+        ReadOnly readOnly = in.hasMore() ? ReadOnly.read(in) : ReadOnly.NEVER;
         in.expectEnd();
-        return shares == null ? null : new Directory(cluster, secret, placement, history, provenance, layout, shares);
+        return shares == null
+                ? null
+                : new Directory(cluster, secret, placement, history, provenance, layout, shares, readOnly);
     }
 
     public void write(ByteWriter out) {

@@ -107,7 +107,8 @@ public final class OfflineDirectory implements SealedLog.Player {
                 before.history().next(),
                 new Provenance(Provenance.Phase.SERVING, before.provenance().backup(), startTime, succession),
                 layout(before.layout(), founding, floors),
-                before.shares());
+                before.shares(),
+                before.readOnly());
         return new DirectoryState(directory, closedShares == null ? old.fencedThrough() : startTime, old.orders());
     }
 

@@ -1,6 +1,7 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.StoreSet;
 import java.util.List;
 
@@ -14,6 +15,8 @@ public interface Roster {
 
     /** Returns the stores that answer time rounds. */
     StoreSet storeSet();
+
+    ReadOnly readOnly();
 
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);

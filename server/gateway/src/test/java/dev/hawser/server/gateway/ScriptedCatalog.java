@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
@@ -74,6 +75,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public Secret secret() {
         return Secret.NONE;
+    }
+
+    @Override
+    public ReadOnly readOnly() {
+        return ReadOnly.NEVER;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
@@ -87,6 +88,16 @@ public final class Admin {
             case "move" -> move(order, call);
             case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
             case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
+            case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
+            case "stop-read-only" -> setReadOnly(false, "the cluster takes writes", call);
+            case "confirm-read-only" ->
+                control.client()
+                        .refresh(answer.after(latest -> refusing(answer, () -> {
+                            Refusal.unless(
+                                    latest.readOnly().equals(new ReadOnly(true, order.time())),
+                                    "another order has changed whether the cluster is read-only, so writes may have gone on");
+                            answer.accept(new Order.Done("read-only", latest.version()));
+                        })));
             case "grow" -> grow(directory, order.groups(), call);
             case "reopen" -> submit(new Command.OpenClosedShares(), "all shares are open", call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
@@ -101,6 +112,10 @@ public final class Admin {
             case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", call);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
+    }
+
+    private void setReadOnly(boolean on, String result, Call call) {
+        submit(new Command.SetReadOnly(new ReadOnly(on, control.client().clusterTime())), result, call);
     }
 
     private void move(Order order, Call call) {

@@ -21,6 +21,7 @@ public record ClusterStatus(
         int replicas,
         int shares,
         Provenance.Phase phase,
+        ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,
         Balance balance,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param group the group to which a share should move
  * @param groups how many groups there should be
- * @param backup the number that names a backup, and {@code time} is the time of its cut
+ * @param backup the number that names a backup, and {@code time} is the time of its cut, or of the order to be read-only
  * @param prefix what the names of some shares start with, or null for all
  * @param share the name of one share: the one to move, or the one after which a listing goes on
  */
@@ -37,6 +37,10 @@ public record Order(
 
     public static Order forPage(String prefix, @Nullable String afterShare) {
         return new Order(0, null, 0, 0, 0, prefix, afterShare);
+    }
+
+    public static Order forTime(long time) {
+        return new Order(0, null, 0, 0, time, null, null);
     }
 
     public static Order forBackup(long backup, long time) {

@@ -77,6 +77,7 @@ final class StatusDigest {
                 layout.replicas(),
                 directory.shares().count(),
                 directory.provenance().phase(),
+                readOnly(),
                 problems(),
                 isSettled(),
                 balance(),
@@ -90,6 +91,10 @@ final class StatusDigest {
                 hottest(),
                 slowHolders(),
                 slowest());
+    }
+
+    private ReadOnlyStatus readOnly() {
+        return ReadOnlyStatus.of(directory.readOnly(), groups);
     }
 
     private boolean isSettled() {
@@ -265,6 +270,7 @@ final class StatusDigest {
                                         holder.label(), holder.gateway(), holder.share(), holder.heldMicros() / 1_000));
             }
         }
+        readOnly().problem(groups).ifPresent(problems::add);
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }

@@ -2,11 +2,13 @@ package dev.hawser.server.store;
 
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.directory.ReadOnly;
 import java.util.List;
 
 /**
  * What one replica can tell an operator of its group.
  *
+ * @param hasPrepared whether any attempt is undecided, however young
  * @param commits the commits that this server has applied since it started
  * @param denials the noes that this server has applied since it started
  * @param undecided the attempts that have been in doubt for a noticeable time, oldest first, up to a limit
@@ -17,6 +19,8 @@ import java.util.List;
 public record GroupReport(
         long last,
         long closed,
+        ReadOnly readOnly,
+        boolean hasPrepared,
         int shares,
         long objects,
         long commits,

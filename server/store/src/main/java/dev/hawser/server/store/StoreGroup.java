@@ -138,6 +138,8 @@ public final class StoreGroup {
         return new GroupReport(
                 state.last(),
                 state.closed().lowest(),
+                state.readOnly(),
+                !state.undecided().all().isEmpty(),
                 state.shareCount(),
                 state.objectCount(),
                 commits,

@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
@@ -77,6 +78,11 @@ public final class LoneServer implements Mesh, Roster {
     @Override
     public StoreSet storeSet() {
         return StoreSet.UNNAMED;
+    }
+
+    @Override
+    public ReadOnly readOnly() {
+        return ReadOnly.NEVER;
     }
 
     @Override

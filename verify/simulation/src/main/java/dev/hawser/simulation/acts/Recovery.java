@@ -43,12 +43,7 @@ public final class Recovery {
         long healedAtMicros = stage.timeline().nowMicros();
         boolean sharesAreMoving = isAnyShareMoving();
         SimulatedClient auditor = cluster.newClient(0);
-        resolveAll(auditor);
-        cluster.await(
-                () -> inFlight().isEmpty(),
-                Stage.RECOVERY_MICROS,
-                () -> "these end, their deadlines being past: " + inFlight());
-        resolveAll(auditor);
+        learnAllOutcomes(auditor);
 
         cluster.await(auditor.open(stage.shares()), Stage.RECOVERY_MICROS, "a new process opens all shares");
         Job last = commitEverything(auditor, sharesAreMoving ? healedAtMicros + ANNOUNCED_MICROS : 0);
@@ -97,6 +92,15 @@ public final class Recovery {
         return cluster.gateways().stream()
                 .flatMap(gateway -> stage.shares().stream().map(gateway.catalog()::share))
                 .anyMatch(share -> share != null && share.isMoving());
+    }
+
+    void learnAllOutcomes(SimulatedClient auditor) {
+        resolveAll(auditor);
+        cluster.await(
+                () -> inFlight().isEmpty(),
+                Stage.RECOVERY_MICROS,
+                () -> "these end, their deadlines being past: " + inFlight());
+        resolveAll(auditor);
     }
 
     private void resolveAll(SimulatedClient auditor) {

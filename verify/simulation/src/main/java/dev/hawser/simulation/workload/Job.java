@@ -98,7 +98,7 @@ public final class Job {
     }
 
     /** Tells whether it writes for certain. A transaction that only reads leaves nothing to resolve. */
-    boolean appends() {
+    public boolean appends() {
         return !plan.appends().isEmpty();
     }
 

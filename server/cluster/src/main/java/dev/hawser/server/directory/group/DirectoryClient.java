@@ -116,7 +116,7 @@ public final class DirectoryClient {
         return new Ticket(loop.random().nextLong(), version, clock.now() + silence.patienceMicros());
     }
 
-    long clusterTime() {
+    public long clusterTime() {
         return clock.now();
     }
 

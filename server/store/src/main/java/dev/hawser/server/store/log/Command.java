@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
@@ -152,6 +153,14 @@ public sealed interface Command {
         }
     }
 
+    /** Has the group deny all later attempts, or take them again, unless it has a later order. Those that are prepared are still decided. */
+    record SetReadOnly(ReadOnly order) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            order.write(out.writeByte(90));
+        }
+    }
+
     /** Adds a piece to a share that is moving to this group. With the last piece of a sealed pass, the share has arrived. */
     record TakePiece(SharePiece piece) implements Command {
         @Override
@@ -265,6 +274,7 @@ public sealed interface Command {
             case 71 -> new WideFence(in.readVarint(), in.readVarint());
             case 80 -> new NoteStoreSet(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
+            case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

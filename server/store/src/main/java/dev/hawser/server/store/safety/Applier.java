@@ -129,6 +129,8 @@ public final class Applier {
             state.beginEra(era.id());
         } else if (command instanceof Command.ForbidGrowth) {
             rehearsal.forbidGrowth();
+        } else if (command instanceof Command.SetReadOnly set) {
+            state.readOnly = state.readOnly.orLater(set.order());
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.WideFence fence) {
@@ -175,6 +177,9 @@ public final class Applier {
         Attempt attempt = command.attempt();
         if (!mayUseItsId(command)) {
             return deny(AttemptId.of(attempt), Denial.of(Denial.Reason.ID_UNUSABLE));
+        }
+        if (state.readOnly.on()) {
+            return deny(AttemptId.of(attempt), Denial.of(Denial.Reason.READ_ONLY));
         }
         Obstacle obstacle = effort.spendOn(attempt);
         if (obstacle == null) {

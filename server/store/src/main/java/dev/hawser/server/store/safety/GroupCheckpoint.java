@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.Eras;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareCopy;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's state, frozen, as chunks that each start with their kind: one header, then the prepared attempts, the ledger,
+ * A group's state, frozen, as chunks that each start with their kind: one header, whether it is read-only, then the prepared attempts, the ledger,
  * the shares and their moves. Freezing copies no objects, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
@@ -30,7 +31,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         LEDGER,
         SHARE,
         PLACE,
-        SHARE_IN_TRANSIT
+        SHARE_IN_TRANSIT,
+        READ_ONLY
     }
 
     private interface Chunks {
@@ -62,6 +64,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         state.ages.write(header);
         header.writeVarint(state.storeSetVersion);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
+        add(prefix(Kind.READ_ONLY), List.of(encode(state.readOnly::write)).iterator());
         List<Consumer<ByteWriter>> prepared =
                 state.undecided.all().stream().map(Prepared::freeze).toList();
         add(
@@ -108,6 +111,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 // The checkpoints of folder format 5 end here.
                 state.storeSetVersion = in.hasMore() ? in.readInt() : 0;
             }
+            case READ_ONLY -> state.readOnly = ReadOnly.read(in);
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);
             case SHARE -> state.shareToWrite(in.readInt()).load(in);

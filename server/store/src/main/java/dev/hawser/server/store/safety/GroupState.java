@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
@@ -27,6 +28,7 @@ public final class GroupState {
 
     final IntMap<ShareObjects> shares = new IntMap<>();
     final Undecided undecided = new Undecided();
+    ReadOnly readOnly = ReadOnly.NEVER;
     final Ledger ledger = new Ledger();
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
@@ -129,6 +131,10 @@ public final class GroupState {
 
     public PastForces pastForces() {
         return pastForces;
+    }
+
+    public ReadOnly readOnly() {
+        return readOnly;
     }
 
     public Undecided undecided() {

@@ -1,0 +1,11 @@
+# Tests changed for wider owners and the read-only cluster
+
+None was removed or weakened.
+
+| Test | Change |
+|---|---|
+| `LimitsTest`, `JwtAuthenticatorTest`, `AccessTest`, `Scene`, `ids.test.ts` | An owner is a `long`, or a `bigint` |
+| `WireVectorsTest`, `wire-vectors.test.ts` | The welcome's owner has 63 bits |
+| `outcomes.test.ts` | The case of a full cluster also runs for a read-only one |
+| `LargeSharesTest`, `ScriptedCatalog`, `LoneServer` | They fill in the new field or method |
+| The simulation | Some runs that had no third act now end with `ReadOnlySpell`. What they do before it is unchanged |
