@@ -38,12 +38,15 @@ class RecoverTest {
         this.folder = folder;
         cluster = LocalCluster.start(
                 folder.resolve("cluster"),
-                ClusterPlan.servers(3).groups(2).jvmOptions("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+                ClusterPlan.servers(3).groups(1).jvmOptions("-Xmx512m", "-XX:TieredStopAtLevel=1"));
     }
 
     @Test
     void oneLostDiskLosesNothingAndTwoCloseTheSharesUntilTheyAreChecked() throws Exception {
         try (cluster) {
+            // Group 1 then logs a version of the set of stores that the recovered cluster does not have.
+            hawser("grow", "-c", cluster.addresses(), "--groups", 2).succeeded();
+            hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
             recoverWithoutLoss();
             recoverFromOneOldFolder();
         }

@@ -46,7 +46,7 @@ public final class OfflineGroup implements SealedLog.Player {
 
     /** Returns the highest time that it has given out, proposed or learned. */
     public long highestTime() {
-        return state.undecided.all().stream().mapToLong(Prepared::earliestTime).reduce(state.last, Math::max);
+        return state.highestTime();
     }
 
     /** See {@link GroupState#hasLost}. */
@@ -80,6 +80,8 @@ public final class OfflineGroup implements SealedLog.Player {
         // leap of time.
         state.highestPartner = Math.min(state.highestPartner, groupCount);
         state.deletionVersion = 0;
+        // The new cluster numbers its sets of stores afresh.
+        state.storeSetVersion = 0;
         state.pastForces.finish();
     }
 
