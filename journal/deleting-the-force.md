@@ -33,5 +33,6 @@ Format 5 logs commands and replays them, so their rules had to stay. They are in
 
 ## Seeds
 
-On the commit that deletes the force, the storms 7000588, 7046424 and 7000793 pass in all five kinds. So do 1,000 plain seeds from 6900000, and 999 of 1,000 harsh ones from 1100400000.
+On the commit that deletes the force, the storms 7000588, 7046424 and 7000793 pass in all five kinds. So do all 60,000 seeds from 7000000 of the kind that had failed, which no longer forces, and 4,000 new seeds from 8100000 in each kind.
+In the simulation, so do 1,000 plain seeds from 6900000, and 999 of 1,000 harsh ones from 1100400000.
 In seed 1100400599, `delete(name)` spared a new share of that name once more than the oracle allows. That is a safe refusal, in code that this change does not touch, and it was not traced further.
