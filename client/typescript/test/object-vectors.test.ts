@@ -7,37 +7,43 @@ import { KEY_CODECS, type KeyCodec, type KeyTypes, Kind, prefixOf } from '../src
 import { decodeObject, encodeObject } from '../src/values/objects.js';
 import { decodeValue, encodeValue } from '../src/values/values.js';
 
-type Described = Record<string, any>;
-type KeyVector = { collection: string; kind: string; key: any; hex?: string };
+/** A value's kind, and its content. */
+type Described = Record<string, unknown>;
+type KeyPart = string | number | { uuid: string };
+type KeyVector = { collection: string; kind: string; key: string | KeyPart[]; hex?: string };
+type Vector = { name: string; hex: string; value: Described; fields: Record<string, Described> };
+type Time = { seconds: string; nanos: number };
 
-const vectors: { values: Described[]; objects: Described[]; keys: KeyVector[] } = JSON.parse(
+const vectors: { values: Vector[]; objects: Vector[]; keys: KeyVector[] } = JSON.parse(
   readFileSync(new URL('../../../docs/object-vectors.json', import.meta.url), 'utf8'),
 );
 
 const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString('hex');
 const unhex = (text: string) => new Uint8Array(Buffer.from(text, 'hex'));
 
-const BUILDERS: Record<string, (content: any) => unknown> = {
+const BUILDERS: Record<string, (content: never) => unknown> = {
   null: () => null,
   boolean: (content) => content,
-  integer: (content) => narrowed(BigInt(content)),
+  integer: (content: string) => narrowed(BigInt(content)),
   float: Number,
   string: String,
   bytes: unhex,
-  list: (content) => content.map(build),
-  set: (content) => new Set(content.map(build)),
-  map: (content) => new Map(content.map((pair: Described[]) => pair.map(build))),
-  record: (content: Described) => Object.fromEntries(Object.entries(content).map(([name, it]) => [name, build(it)])),
+  list: (content: Described[]) => content.map(build),
+  set: (content: Described[]) => new Set(content.map(build)),
+  map: (content: [Described, Described][]) => new Map(content.map(([key, value]) => [build(key), build(value)])),
+  record: (content: Record<string, Described>) =>
+    Object.fromEntries(Object.entries(content).map(([name, it]) => [name, build(it)])),
   uuid: (content) => new Uuid(content),
-  instant: ({ seconds, nanos }) => new Instant(Number(seconds), nanos),
-  duration: ({ seconds, nanos }) => new Duration(Number(seconds), nanos),
+  instant: ({ seconds, nanos }: Time) => new Instant(Number(seconds), nanos),
+  duration: ({ seconds, nanos }: Time) => new Duration(Number(seconds), nanos),
   decimal: (content) => new Decimal(content),
-  ref: (content) => new Ref(content.share, keyOf(content), content.generation),
+  ref: (content: KeyVector & { share: string; generation?: number }) =>
+    new Ref(content.share, keyOf(content), content.generation),
 };
 
 function build(described: Described): unknown {
   const [kind, content] = Object.entries(described)[0]!;
-  return BUILDERS[kind]!(content);
+  return BUILDERS[kind]!(content as never);
 }
 
 function keyOf({ collection, kind, key }: KeyVector): string {
@@ -45,8 +51,8 @@ function keyOf({ collection, kind, key }: KeyVector): string {
   if (kind === 'list') return `${prefixOf(collection, Kind.list)}v${key}`;
   const [, type, family] = /(.*)(Map|Set)/.exec(kind)!;
   const codec: KeyCodec<unknown> = KEY_CODECS[type === 'integer' ? 'bigint' : (type as keyof KeyTypes)];
-  const toPart = (part: any) => (part.uuid ? new Uuid(part.uuid) : part);
-  const value = type === 'integer' ? BigInt(key) : type === 'tuple' ? key.map(toPart) : key;
+  const toPart = (part: KeyPart) => (typeof part === 'object' ? new Uuid(part.uuid) : part);
+  const value = Array.isArray(key) ? key.map(toPart) : type === 'integer' ? BigInt(key) : key;
   const stored = codec.encode(value);
   expect(codec.decode(stored)).toEqual(value);
   return prefixOf(collection, family === 'Map' ? codec.kinds.map : codec.kinds.set) + stored;
@@ -60,7 +66,7 @@ test.for(vectors.values)('the value $name has the bytes that Java gives it', (ve
 });
 
 test.for(vectors.objects)('the object $name has the bytes that Java gives it', (vector) => {
-  const value = '' in vector.fields ? build(vector.fields['']) : build({ record: vector.fields });
+  const value = '' in vector.fields ? build(vector.fields['']!) : build({ record: vector.fields });
   expect(hex(encodeObject(value))).toBe(vector.hex);
   expect(decodeObject(unhex(vector.hex))).toStrictEqual(value);
 });

@@ -14,7 +14,7 @@ async function yardWithRewrites() {
     hawser,
     yard,
     submits: () => gateway.packets.filter((packet) => packet[0] === SUBMIT).length,
-    rewrite(options: TransactionOptions, think = (_: Transaction) => {}) {
+    rewrite(options: TransactionOptions, think: (tx: Transaction) => void = () => {}) {
       const id = hawser.newTransactionId();
       const body = (tx: Transaction) => {
         yard.put(tx, 'slot', `${yard.get(tx, 'slot')}!`);

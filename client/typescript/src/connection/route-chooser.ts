@@ -92,8 +92,8 @@ export class RouteChooser {
 
   /** The calls that are held back must not wait for the next pulse. Many may end together, so they are looked at once. */
   onCallEnded(): void {
-    if (!this.isLeaving) return;
-    this.#answerTimer ??= setTimeout(() => {
+    if (!this.isLeaving || this.#answerTimer !== undefined) return;
+    this.#answerTimer = setTimeout(() => {
       this.#answerTimer = undefined;
       const search = this.#searches.get('notice');
       const [candidate] = search?.candidates ?? [];

@@ -106,6 +106,7 @@ export class Draft extends TrackedReads implements Transaction {
 
   /** Returns how the body ended, or nothing if the run has to wait and be repeated. It throws only for a misuse. */
   execute<T>(body: (tx: Transaction) => T): Ending<T> | undefined {
+    // eslint-disable-next-line @typescript-eslint/no-this-alias -- It registers the run, and is no alias for a closure.
     executing = this;
     try {
       const value = body(this);

@@ -1,3 +1,4 @@
+/* eslint-disable no-control-regex -- Stored keys use control characters as separators. */
 import { bytesOfKey, type Key, keyOfBytes, keyOfText, MAX_KEY_BYTES, textOfKey } from '../kernel/keys.js';
 import { narrowed, toI64 } from '../kernel/writer.js';
 import { revived, Uuid } from './types.js';

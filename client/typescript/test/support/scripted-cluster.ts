@@ -25,7 +25,7 @@ export class ScriptedServer {
   unavailable: number[] = [];
   lastProbe = 0;
 
-  #emit = (_type: string, _data?: unknown) => {};
+  #emit: (type: string, data?: unknown) => void = () => {};
 
   accept(): Socket {
     const listeners = new Map<string, (event: { data: unknown }) => void>();

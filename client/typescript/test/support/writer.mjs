@@ -15,7 +15,10 @@ let verdictsByShortcut = 0;
 
 function isShortcutHello(packet) {
   const input = new Reader(packet);
-  if (packet[0] === BOOKMARKS_OF_HELLO) (input.byte(), input.list(readBookmark));
+  if (packet[0] === BOOKMARKS_OF_HELLO) {
+    input.byte();
+    input.list(readBookmark);
+  }
   return input.byte() === SHORTCUT_HELLO;
 }
 
