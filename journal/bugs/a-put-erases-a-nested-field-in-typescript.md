@@ -15,3 +15,5 @@ Reports: K3. Harm: lost data. State: fixed.
 **Test.** `edits.test.ts`, "a put keeps a nested field that is stored after its snapshot", which failed before the fix. The report had no reproduction for TypeScript.
 
 **Review.** A second person read the change beside Java's, and found no fault.
+
+**Since then** nothing is merged, and such a write is refused. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).

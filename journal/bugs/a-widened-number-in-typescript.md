@@ -1,6 +1,6 @@
 # A number that is widened to a decimal is joined as text, in TypeScript
 
-Reports: C16. Harm: broken promise. State: partly fixed.
+Reports: C16. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer of the Java client.
 
@@ -17,10 +17,10 @@ So no rule of reading or of storing serves both. Giving `Number.prototype` a `te
 
 **Cost.** Joining a `Decimal` to a string with `+` now gives the number's text. A template string still gives the decimal's.
 
-**Test.** `value-text.test.ts`, "a number that has been widened to a decimal still adds up", which failed before the fix. The test after it is expected to fail. The report had no reproduction for TypeScript.
+**Test.** `value-text.test.ts`, "a number that has been widened to a decimal still adds up", which failed before the fix. The report had no reproduction for TypeScript.
 
 **Review.** A second person checked that argument, and agrees. Storing a decimal that fits as a plain number would only move the fault to the programs that declare a `Decimal`.
 
 **Review.** A tester read the argument as it now stands, ran nothing, and agrees: without types at run time, the two programs make the same call on the same bytes.
 
-**For users.** An old TypeScript program can compute with a number that has been widened to `BigDecimal`, but it is an object to `===` and `typeof`.
+**Cure.** The interface that the argument calls for now exists. A collection that declares `'number'` in its shape reads a decimal as a number, or throws if it does not fit, and writes it back as a decimal with its scale. Without a shape a value is still read as what is stored, as the manual says. The expected failure is a plain test with a shape, and `edits.test.ts` has the writes. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).

@@ -1,6 +1,6 @@
 # An element that is rebuilt in another list of its record loses its unknown fields
 
-Reports: none. Harm: lost data. State: partly fixed.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the clients.
 
@@ -14,10 +14,10 @@ Reports: none. Harm: lost data. State: partly fixed.
 
 **Cost.** An old Java program needs two puts to drop such a record from one place and add an unrelated one of its type in another. Its edits of objects with unknown parts decode them twice more. TypeScript hashes each record that it decodes. It also throws if a program saves an element that somebody else has changed since it was read, beside a built one that lacks one of its fields. Naming that field with `null` avoids it.
 
-**Test.** `VersionsTest.soIsRebuildingAnElementInAnotherList`, and "nor does an element that was read elsewhere" in `edits.test.ts`, failed before. The two after it failed on the first form of the fix, which a tester broke: it kept whole objects in memory, and refused the second save of a working copy. The next is expected to fail.
-
-**For users.** A TypeScript program that takes an element out of one nested array, and builds a copy field by field in another, loses the fields that it does not name, so copy it with `{ ...old }`.
+**Test.** `VersionsTest.soIsRebuildingAnElementInAnotherList`, and "nor does an element that was read elsewhere" in `edits.test.ts`, failed before. The two after it failed on the first form of the fix, which a tester broke: it kept whole objects in memory, and refused the second save of a working copy.
 
 **Review.** A tester ran the first Java case and the TypeScript one within a list again on real processes, and both were refused. The first form of the fix had the faults that are named above. On the later forms, 1,000 kept records took 0.4 MB where they had taken 101, a working copy was saved twice, and five moves to or from a field, a map or an optional were refused. The second form of the Java check let the loss through again if an equal element without unknown fields was already in the other list (`Lift(state)`, appended to a `done` that holds one without a container). It also refuses a put that removes a map's entry with unknown fields and edits another that has none. The argument for what is left, which was only read, shows that no fix is free, and not that there is none: within one array the library already refuses such calls of programs that know all the fields.
 
 Another tester ran the third form on real processes. The built record beside an equal one was refused, the earlier cases were refused or right, and of 300 random edits 279 were right and 21 refused, as before.
+
+**Cure in TypeScript.** The whole run is now checked, across all lists, keys and collections, and the search for heirs is gone. We accept the refusals that the argument above foresaw, since a program can end them by declaring a shape. The expected failure is a plain test, and `old-programs.test.ts` makes such moves at random. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
