@@ -14,3 +14,4 @@
 | `collections.test.ts` and `guide.test.tsx`: a put keeps the fields that it does not name | Such a put must be refused, and a spread or an update must keep them. The test of the empty name names that field. |
 | `model.test.ts` | An old TypeScript program may be refused for what it builds, as an old Java one may. If it is not, the model still demands every unknown field. |
 | `object-vectors.test.ts` | The negative zero is given as a stored form. The vectors are the same. |
+| `shortcuts.test.ts`: a shortcut moves no view that is old | That rule guarded against the sides of a cut, and went with them. The view must now move at once, and not step back for the main session's earlier frame. |

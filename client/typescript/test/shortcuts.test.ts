@@ -495,13 +495,13 @@ describe('two sessions and two histories', () => {
     expect(leader.isLinked).toBe(true);
   });
 
-  test('a shortcut moves no view that is old, as it may lead to the other side of a cut', async () => {
+  test('a shortcut moves a view that is old too, as all commits have one order', async () => {
     const { gateway, leader, time, counts } = await hotYard();
     await gateway.say(berthThrough(110));
     await pass(800);
 
     await leader.say(add(YARD, 102), end(102));
-    expect(time()).toBe(100);
+    expect([time(), counts()]).toEqual([102, [1, 0]]);
 
     await gateway.say(end(101, gateway.lastProbe));
     expect([time(), counts()]).toEqual([102, [1, 0]]);
