@@ -1,5 +1,7 @@
 # Unknown fields travel with the value
 
+The merging that is described here was replaced in 0.4.0: see [A program never guesses](never-guessing.md).
+
 ## The problem
 
 In 0.2.0 every put of a record was a patch, so the fields that a program did not know stayed with the key. An outside check had an old program swap

@@ -1,6 +1,6 @@
 # An old Java program's edit drops or replaces the wrong unknown part
 
-Reports: none. Harm: lost data. State: partly fixed.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester of the clients.
 
@@ -35,4 +35,6 @@ The tester agrees that the calls above cannot be told apart. That shows that no 
 
 **Review.** A tester reran the swaps beside a missing field on a real server, and tried them in nested records, map values and updates. All were refused but an update that named one of two missing fields, which is refused since a second repair. A change beside the constants, and a put of the record that was read, still commit.
 
-**For users.** An old Java program reads all enum constants that it does not know as one value, so a swap or copy of one is lost without an error if the same write also changes something else, or if the constant goes into a record that is built for another key, and so is such a swap of plain Kotlin objects inside a record.
+**The cure.** All of the above describes three patches that are now deleted. The argument that there is no fix assumed that a built record must be able to keep a stand-in in its place. We gave that up: a stand-in is stored only
+in the untouched field of the instance that was read, and an ordinary edit uses `update` or `Records.with`. Both calls of the example now throw. See [A program never guesses](../never-guessing.md).
+The expected failure is now a case of `VersionsTest.aStandInIsStoredOnlyWhereItWasRead`, and `RandomEditsTest` swaps constants at random.

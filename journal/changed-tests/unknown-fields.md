@@ -1,0 +1,54 @@
+# Tests that changed when Java stopped guessing
+
+The old rule was that a built record is an edit of what lies under its key. The new one is in [A program never guesses](../never-guessing.md). Tests that demanded a merge now demand a refusal, and the same result by one of the allowed ways.
+
+## Removed from `VersionsTest`
+
+All of these are also covered by `RandomEditsTest`, which demands that each edit throws or equals the new type's. The tests of guards were not touched, but `OldStatus` gained `UNKNOWN`.
+
+| Subject | Replaced by |
+|---|---|
+| A built record is merged into the stored one, blindly or not | `aRefusalNamesTheObjectAndItsUnknownFieldsAndRestsOnARead`, `aPutIsBlindUnlessItHoldsANestedRecordThatWasBuilt`, `aBlindPutNamesItsNullFieldsAndSoRemovesThem`, `changingOneFieldSendsOnlyThatField` (now by `Records.with`), and `UnknownFieldsTest` |
+| Unknown constants are read as null, hidden, or replaced by a default | `anUnknownConstantIsReadAsItsStandInEverywhereOrNotAtAll` |
+| Some moves of a stand-in are refused, and edits beside it are not. One was an expected failure | `aStandInIsStoredOnlyWhereItWasRead`, `aProgramOfOneVersionStoresItsOwnUnknownAndCanStillMoveItLater` |
+| Rebuilt elements are matched by equality, or refused | `aNestedRecordIsChangedByItsIdentityOrByACopyAndIsRefusedOtherwise`, `aConstructorThatRebuildsANestedRecordDoesNotStripIt` |
+| Elements and keys that are read as one are kept | `elementsOrKeysThatWouldBeReadAsOneAreNotRead` |
+| A rebuilt record keeps scales, digits and nulls by likeness | `aWidenedNumberKeepsItsScaleUntilItIsChanged`, `soDoesANumberThatIsReadRoundedKeepItsDigits`, `aStoredNullIsKeptUntilItsFieldIsChanged`, which demand that by an identity or a copy, and a refusal otherwise |
+
+The names, for comparison with the release 0.3.0:
+
+`aSmallObjectThatWasReadIsSentWholeWithTheFieldsThatThisVersionLacks`, `changingOneFieldSendsOnlyThatField`, `unknownConstantsAreNullOrHidden`,
+`unknownPartsSurviveEditsAtEveryDepth`, `blindPutThatKeepsNestedPartsBecomesARead`, `blindPutKeepsUnknownFieldsWithoutReading`, `blindPutOfNullRemovesTheField`,
+`constantNamedUnknownStandsInAndIsNotWrittenBack`, `anElementThatMayHaveBeenRebuiltIsRefusedRatherThanStripped`, `soIsOneOfASet`, `soIsOneThatHasAnEqualBesideIt`,
+`anElementCanBeAddedBesideOnesThatHaveAnUnknownFieldAndLackAKnownOne`, `anUnknownConstantThatIsCopiedAloneIsRefusedRatherThanReplaced`,
+`anEditThatMayDropTheWrongUnknownConstantFromAListIsRefused`, `anEditThatMayMoveAnUnknownConstantWithinItsObjectIsRefused`,
+`anEditThatMayMoveOneUnknownConstantOverAnotherIsRefusedButAnUpdateIsNot`, `anEditThatReordersAListWithSeveralUnknownConstantsIsRefused`,
+`soIsOneThatMovesAnUnknownConstantAsANullOrIntoAKey`, `aMoveOverAnotherUnknownConstantIsRefusedInANestedMapOrList`, `soIsOneInANestedRecord`,
+`soIsOneIntoAFieldThatLookedTheSameBefore`, `soIsOneOfAConstantThatAConstructorHasReplacedByADefault`, `soIsOneIntoAPlaceWhereAConstructorGivesADefault`,
+`anEditOfAListWhoseConstructorReplacesOrRemovesUnknownConstantsIsRefused`, `aSwapOfTwoUnknownConstantsIsRefusedButAnEditBesideThemIsNot`,
+`aSwapIsRefusedAlsoIfTheStoredObjectLacksAFieldThatThisVersionWrites`, `andInAnUpdateThatNamesOnlySomeOfThoseFields`,
+`twoUnknownConstantsCanBeSwappedInAnEditThatAlsoChangesSomethingElse`, `aNestedSetThatIsWrittenBackKeepsAllTheElementsThatAreReadAsOne`,
+`anElementOfANestedSetThatWasReadElsewhereBringsItsOwnUnknownFields`, `anUnknownConstantThatIsCopiedOverAnotherIsRefusedRatherThanDropped`,
+`theConstantUnknownItselfIsRefusedRatherThanDroppedOverAnUnknownConstant`, `aPutOfWhatWasReadKeepsAnUnknownConstantAndAnOverwriteReplacesIt`,
+`anUpdateOfANestedRecordKeepsItsUnknownFields`, `aPutThatCouldKeepANestedPartReadsThoughItsSnapshotShowsNone`, `anUnknownConstantSurvivesAConstructorThatGivesADefault`,
+`aWidenedNumberKeepsItsScaleUntilItIsChanged`, `alsoInAMoveABlindPutAndAnUpdateOfItsList`, `aNumberThatIsReadRoundedIsKeptUntilItIsChanged`,
+`aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays`, `droppingOneElementAndRenumberingTheOthersIsRefused`, `soIsRebuildingAnElementInAnotherList`,
+`alsoBesideAnEqualOneThatHasNoUnknownFields`, `orInAFieldOrAMap`, `aRebuiltElementDoesNotTakeTheDigitsOfItsNeighbour`, `butAFloatAndItsOwnDecimalAreNoRivals`,
+`rebuiltElementsMayShareTheValueOfAFloat`, `aRebuiltElementKeepsTheDigitsOfItsFloats`, `aStoredNullIsKeptUntilItsFieldIsChanged`,
+`entriesOfANestedMapWhoseKeysAreReadAsOneKeepTheirOwnValues`, `noneOfThemCanBeChangedOrRemoved`, `norCanAHiddenOneBeGivenTheValueThatIsShown`,
+`anElementOrKeyThatIsEqualByItsIdAloneIsStillWritten`.
+
+## Changed elsewhere
+
+| Test | Change |
+|---|---|
+| `UnknownFieldsTest.aBuiltRecordIsAnEditUnlessItOverwrites` | Is `aBuiltRecordIsRefusedUnlessItOverwrites`. |
+| `UnknownFieldsTest.aMoveToAnotherKeyCanBeFollowedByAnEdit`, `UnknownFieldsRaceTest`, `SamplesTest.changingARecord` | The old type declares an identity. The demands are the same. The race has a second case, for the object's own fields. |
+| `ObjectsTest.ownersStayWithTheirBoxes` | Runs the new samples, with the same final demand. |
+| `MapTest.oldProgramMovesAndEditsAnObjectWithoutLosingNewFields`, `WrongTypesTest.anObjectWhoseKnownFieldsAreAllNullIsNotTakenForAnotherType` | Edit by `update`. The demands are the same. |
+| `WrongTypesTest.anUnrelatedRecordIsNeitherReadNorMergedButMayOverwrite` | A `put` still throws, and now names the unknown fields. The message on a field of another type is demanded of `update`. |
+| `TypesTest.anOldProgramSwapsAndNestsRecordsThatItLacks` | The new `Batch` is declared as new. |
+| `TypesTest.theSameRecordIsAnEditAndAnotherReplacesEvenInARace` | Is `aBuiltChoiceIsRefusedOverUnknownFieldsAndReplacesOtherwiseEvenInARace`. |
+| `UnknownChoiceTest.aSwapOfPlainObjectsWithUnknownFieldsIsRefusedButAnEditBesideThemIsNot` | Is `aPlainObjectWithUnknownFieldsCannotBeReadButAnUpdateBesideItWorks`. |
+| `model.test.ts` | Java may refuse a script, but only an old program's that builds a record. Nothing may then have changed. |
+| `HostileMessages` | Half of its patches are the new write `Replace`, which changes what its seeds send. |
