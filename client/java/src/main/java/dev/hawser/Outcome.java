@@ -93,11 +93,15 @@ public sealed interface Outcome<T extends @Nullable Object> {
         }
     }
 
-    /** It left this process and no answer came, so it may have been applied. {@link Hawser#resolve} tells. */
-    record Unknown<T extends @Nullable Object>(TransactionId id) implements Outcome<T> {
+    /**
+     * It left this process and no answer came, so it may have been applied. {@link Hawser#resolve} tells.
+     *
+     * @param value what the last run of the body returned, such as a job that it took. It counts only if the id resolves as committed
+     */
+    record Unknown<T extends @Nullable Object>(TransactionId id, T value) implements Outcome<T> {
         @Override
         public T orThrow() throws OutcomeUnknownException {
-            throw new OutcomeUnknownException(id);
+            throw new OutcomeUnknownException(id, value);
         }
     }
 }

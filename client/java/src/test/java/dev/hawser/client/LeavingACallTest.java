@@ -74,6 +74,17 @@ class LeavingACallTest extends ClientStory {
     }
 
     @Test
+    void anUnknownOutcomeNamesTheJobThatItMayHaveTaken() {
+        showJob(101);
+        var call = take();
+        submitted();
+
+        client.close();
+
+        assertThat(((Outcome.Unknown<?>) done(call)).value()).isEqualTo("job");
+    }
+
+    @Test
     void ifThatCommitLosesTheCallStopsAfterAll() {
         showJob(101);
         var call = take();

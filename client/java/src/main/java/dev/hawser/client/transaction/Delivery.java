@@ -195,6 +195,11 @@ final class Delivery {
                 new Outcome.Committed<@Nullable Object>(call.publicId, commitTime, call.runs(), visibility, value));
     }
 
+    @SuppressWarnings("NullAway") // Likewise.
+    Ending unknown() {
+        return Ending.of(new Outcome.Unknown<@Nullable Object>(call.publicId, value));
+    }
+
     private void sendCopy(long nowMicros) {
         byte[] message = Objects.requireNonNull(submission).message;
         resendAtMicros = nowMicros + calls.tuning.resendMicros() + message.length;

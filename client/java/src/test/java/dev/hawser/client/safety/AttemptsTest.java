@@ -56,7 +56,7 @@ class AttemptsTest {
 
     @Test
     void noCopyIsSentOnceTheCallerHasBeenTold() {
-        attempts.onReported(new Outcome.Unknown<>(ID));
+        attempts.onReported(new Outcome.Unknown<>(ID, ""));
 
         assertThatThrownBy(attempts::beforeSendingCopy).isInstanceOf(AssertionError.class);
     }

@@ -1,5 +1,9 @@
 package dev.hawser.simulation.workload;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * every snapshot a call has exactly the moves that the quay refers to, and at the end the quay has exactly those that committed.
  */
 public final class Port {
+    private static final Pattern DELETE_BY_ID = Pattern.compile("new share.* delete\\(\".*\", (\\d+)\\)");
     private static final String QUAY = "quay";
     private static final Duration DEADLINE = Duration.ofSeconds(3);
 
@@ -221,10 +226,14 @@ public final class Port {
 
         /** Whatever share the call finds under the name, the one that this process had is gone when it returns. */
         private void delete(Share call) {
+            delete(call, () -> client.hawser().deleteAsync(call.name()));
+        }
+
+        private void delete(Share call, Supplier<CompletableFuture<Boolean>> deletion) {
             callsUnderWay++;
             deletionsBegun.merge(call.name(), 1, Integer::sum);
             kept.remove(call.name());
-            client.when(client.hawser().deleteAsync(call.name()), (found, failure) -> {
+            client.when(deletion.get(), (found, failure) -> {
                 callsUnderWay--;
                 deletionsEnded.merge(call.name(), 1, Integer::sum);
                 PriorityQueue<Long> unanswered =
@@ -232,12 +241,13 @@ public final class Port {
                 if (failure instanceof UnavailableException) {
                     unanswered.add(generationOf(call));
                 } else if (found == null) {
-                    // Each deletion without an answer may make one later call spare a new share of the name.
-                    // That call says that the old share is gone, and is held to it.
-                    Violation.require(
-                            String.valueOf(failure).contains("new share") && !unanswered.isEmpty(),
-                            () -> client + " failed: " + failure);
-                    deletedThrough.merge(call.name(), unanswered.remove(), Math::max);
+                    // After a deletion without an answer, calls by name alone spare a new share until one gives its id.
+                    // Each says that the old share is gone, and is held to it.
+                    Matcher advice = DELETE_BY_ID.matcher(String.valueOf(failure));
+                    Violation.require(advice.find() && !unanswered.isEmpty(), () -> client + " failed: " + failure);
+                    deletedThrough.merge(call.name(), unanswered.element(), Math::max);
+                    int id = Integer.parseInt(advice.group(1));
+                    delete(call, () -> client.hawser().deleteAsync(call.name(), id));
                 } else {
                     deletedThrough.merge(call.name(), generationOf(call), Math::max);
                 }
