@@ -10,9 +10,9 @@ Reports: K27. Harm: lost data. State: fixed.
 
 **Fix.** `delete(name, id)` and `hawser delete NAME --id N` delete only the share with that id, so anybody may repeat them. `locate` tells the id, the failure of a deletion names it, and the command prints it before it begins. The documents teach only this way to repeat.
 A bare `delete(name)` on another connection cannot be told from a new call: it sends the same requests to the same state as somebody who means the new share, and that one must succeed. So it still deletes whichever share has the name.
-On the same connection, both clients remember which share a `delete` without an answer was meant for. If the next bare one finds another share, it throws, and leaves that share alone.
+On the same connection, both clients remember which share a `delete` without an answer was meant for. If the next bare one finds another share, it throws, and leaves that share alone. At first it did so only once, and a retry loop deleted the new share with its third call. It now does until a call names that share's id.
 
-**Cost.** A caller who did mean the new share must call once more. `ShareLocation` has one more component, and `Hawser` two more methods. No format has changed.
+**Cost.** A caller who did mean the new share must give its id. `ShareLocation` has one more component, and `Hawser` two more methods. No format has changed.
 
 **Test.** `LateOrdersTest.aRepeatedDeletionLeavesANewShareOfThatNameAlone`, which failed before the fix, and its twin in `orders.test.ts`.
 `aDeletionThatIsRepeatedOnAnotherConnectionLeavesANewShareAlone` was an expected failure with a bare repeat. To pass that, the cluster would have to refuse on a guess a call that may well mean the new share. It now repeats the call as the failure's message says, and makes the same demand. `aRepeatOnAnotherConnectionDeletesTheShareThatWasMeant`, `CommandsTest` and `orders.test.ts` hold the rest.

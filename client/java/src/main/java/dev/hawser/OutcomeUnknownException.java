@@ -1,6 +1,7 @@
 package dev.hawser;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A transaction may or may not have committed. It is checked because both guesses are harmful: running the work again
  * may apply it twice, and carrying on may lose it. Pass {@link #id} to {@link Hawser#resolve}.
