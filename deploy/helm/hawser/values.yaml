@@ -42,3 +42,6 @@ nodeSelector: {}
 tolerations: []
 podAnnotations: {}
 priorityClassName: ""
+
+# Keeps the pods and their volumes, and runs no server in them. It is for a recovery: see docs/containers.md.
+stopped: false

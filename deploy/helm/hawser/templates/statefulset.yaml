@@ -66,13 +66,23 @@ spec:
         - name: hawser
           image: "{{ required "Set image.repository to where you have pushed the image." .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
           imagePullPolicy: {{ .Values.image.pullPolicy }}
+          {{- if .Values.stopped }}
+          command: [bash, -c, "trap exit TERM; sleep infinity & wait"]
+          {{- else }}
           command: [/etc/hawser/config/start]
+          {{- end }}
           env:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
             - {name: POD_DOMAIN, value: {{ include "hawser.domain" . | quote }}}
+            {{- if .Values.stopped }}
+            - {name: HAWSER_STOPPED, value: "true"}
+            # No server needs the memory, and a recovery does.
+            - {name: HAWSER_JAVA_OPTS, value: "-Xmx{{ $heap }}m"}
+            {{- else }}
             - {name: HAWSER_JAVA_OPTS, value: {{ quote .Values.javaOptions }}}
+            {{- end }}
             # For commands that an operator runs inside a pod.
             - {name: HAWSER_CONNECT, value: "$(POD_NAME).$(POD_DOMAIN):7400"}
             {{- if .Values.security.enabled }}
@@ -81,6 +91,7 @@ spec:
           ports:
             - {name: hawser, containerPort: 7400}
             - {name: monitor, containerPort: 7490}
+          {{- if not .Values.stopped }}
           # Neither of these two depends on other servers, so an outage of the cluster restarts no pod.
           startupProbe:
             httpGet: {path: /health, port: monitor}
@@ -92,6 +103,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 6
             failureThreshold: 6
+          {{- end }}
           readinessProbe:
             httpGet: {path: /ready, port: monitor}
             periodSeconds: 2

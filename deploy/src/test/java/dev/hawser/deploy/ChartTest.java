@@ -81,6 +81,18 @@ class ChartTest {
     }
 
     @Test
+    void stoppedPodsRunNoServerAndAreNotRestartedForThat() throws IOException {
+        var servers = first(render(secured() + "stopped: true"), StatefulSet.class).getSpec();
+        Container container = servers.getTemplate().getSpec().getContainers().get(0);
+
+        assertThat(container.getCommand()).doesNotContain("/etc/hawser/config/start");
+        assertThat(container.getEnv()).anyMatch(variable -> variable.getName().equals("HAWSER_STOPPED"));
+        assertThat(container.getStartupProbe()).isNull();
+        assertThat(container.getLivenessProbe()).isNull();
+        assertThat(container.getReadinessProbe()).isNotNull();
+    }
+
+    @Test
     void aChangedSettingRestartsThePods() throws IOException {
         assertThat(podAnnotations(secured() + "settings: {log.level: debug}")).isNotEqualTo(podAnnotations(secured()));
     }
