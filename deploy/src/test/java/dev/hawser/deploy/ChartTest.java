@@ -82,7 +82,8 @@ class ChartTest {
 
     @Test
     void stoppedPodsRunNoServerAndAreNotRestartedForThat() throws IOException {
-        var servers = first(render(secured() + "stopped: true"), StatefulSet.class).getSpec();
+        var servers =
+                first(render(secured() + "stopped: true"), StatefulSet.class).getSpec();
         Container container = servers.getTemplate().getSpec().getContainers().get(0);
 
         assertThat(container.getCommand()).doesNotContain("/etc/hawser/config/start");

@@ -100,8 +100,7 @@ public final class Rebuild {
                 }
             });
         }
-        List<Integer> sealed = folders.stream().map(SealedFolder::server).toList();
-        return RecoveredCluster.write(into, directory().cluster(), sealed, first.directory(), checkpoints);
+        return RecoveredCluster.write(into, directory().cluster(), first.directory(), checkpoints);
     }
 
     /** Terms and indexes go on from the old log's, so that what clients and witnesses know of it stays true. */

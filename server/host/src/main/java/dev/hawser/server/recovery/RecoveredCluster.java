@@ -18,11 +18,9 @@ import java.util.List;
  * cluster from another, which might be an old one.
  *
  * @param predecessor the cluster that it was recovered from
- * @param sealed the servers of that cluster whose folders went into it
  * @param sections where each group's checkpoint is, by number
  */
-public record RecoveredCluster(
-        Archive archive, long predecessor, List<Integer> sealed, Directory directory, List<Long> sections) {
+public record RecoveredCluster(Archive archive, long predecessor, Directory directory, List<Long> sections) {
     private static final String KIND = "recovered cluster of Hawser, format 1";
 
     /** Keeps the files of a sealed folder elsewhere. */
@@ -31,30 +29,25 @@ public record RecoveredCluster(
         void moveIn(FolderLabel owner, List<String> names) throws IOException;
     }
 
-    static RecoveredCluster write(
-            Archive into, long predecessor, List<Integer> sealed, Directory directory, List<Archive.Source> checkpoints)
+    static RecoveredCluster write(Archive into, long predecessor, Directory directory, List<Archive.Source> checkpoints)
             throws IOException {
         Archive.Writer writer = into.begin(KIND);
         List<Long> sections = new ArrayList<>();
         for (Archive.Source checkpoint : checkpoints) {
             sections.add(writer.add(checkpoint));
         }
-        var manifest = new ByteWriter().writeLong(predecessor).writeInts(sealed);
+        var manifest = new ByteWriter().writeLong(predecessor);
         directory.write(manifest);
         writer.finish(manifest.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section))
                 .toArray());
-        return new RecoveredCluster(into, predecessor, sealed, directory, sections);
+        return new RecoveredCluster(into, predecessor, directory, sections);
     }
 
     public static RecoveredCluster open(Archive archive) throws IOException {
         return archive.readManifest(
                 KIND,
                 in -> new RecoveredCluster(
-                        archive,
-                        in.readLong(),
-                        in.readList(ByteReader::readInt),
-                        Directory.read(in),
-                        in.readList(ByteReader::readVarint)));
+                        archive, in.readLong(), Directory.read(in), in.readList(ByteReader::readVarint)));
     }
 
     /**

@@ -57,7 +57,8 @@ public record SealedFolder(
     /** Returns the label of a folder, sealed or not, or null if it has none. */
     static @Nullable FolderLabel labelOf(Disk disk) throws IOException {
         FolderLabel sealed = FolderLabel.readSealed(disk);
-        return sealed != null ? sealed : FolderLabel.read(disk);
+        // An installation that was interrupted may have moved some of a sealed folder's files away.
+        return sealed != null && !disk.list().contains(FolderLabel.INSTALLING) ? sealed : FolderLabel.read(disk);
     }
 
     public static SealedFolder open(Archive archive) throws IOException {
