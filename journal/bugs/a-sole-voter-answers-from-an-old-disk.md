@@ -1,6 +1,6 @@
 # A sole voter answers from an old disk
 
-Reports: P10. Harm: lost data. State: partly fixed.
+Reports: P10. Harm: lost data. State: fixed.
 
 **Found by** the independent checker of the promises.
 
@@ -18,9 +18,9 @@ A store that has run on out of reach may have written as many flushes as it had 
 
 **Test.** `LostFilesTest.aSoleVoterDoesNotAnswerFromAnOldCopy` and the first three of `SoleVoterTest`, which failed before the fix. So did `LateWitnessTest.itDoesSoThoughItHasOutgrownWhatWasLostAndRestarted`, before the second part. On real servers the first reproduction now breaks no promise. `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` is expected to fail.
 
-**For users.** With one replica, a server whose whole volume was rolled back to a snapshot answers from it until it hears from a server that remembers later writes.
-
 **Review.** A second person found that the argument went too far: witnesses forgot everything when they restarted, so stopping the cluster, rolling one volume back and starting it went unnoticed. That was the expected failure. Witnesses now save what they know, and the story passes as `itStaysStoppedThoughTheOthersHaveRestartedToo`. The expected failure now rolls back all volumes.
 
 **Review.** Seed 179 of `SeedsTest` showed a false alarm. A server with a new disk restarted within a second, before it had saved that the disk was trusted, and a witness still remembered the old one. Two such servers stopped their groups.
 The trust is now saved at the first tick, and the seed passes with the same losses of disks. A disk without the file now counts as new, so a restart before that tick raises no alarm either. `LateWitnessTest.aNewDiskThatRestartsWithinItsFirstTickIsNotCalledOld` removes the file to get there, and failed before.
+
+**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. A sole voter now waits, without a timeout, for half of the other stores, and a client's bookmark stops it too. `AwaitedWitnessTest` and `SoleVoterTest` hold both. What remains is [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

@@ -1,6 +1,6 @@
 # Old or empty disks of former voters revive a group as it once was
 
-Reports: R3 P2 K24. Harm: lost data. State: partly fixed.
+Reports: R3 P2 K24. Harm: lost data. State: fixed.
 
 **Found by** the reviewer of replication, by the independent checker of the promises, and by the reviewer who gathered what the project knew or had hinted at.
 
@@ -20,8 +20,6 @@ The first contact with a newer server stops the fork, and destroys nothing: [the
 `ForkedDirectoryTest.aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing` and `LateWitnessTest` hold that. The directory notices it only within 1,024 elections, and a data group within 16,384.
 A sole voter whose own volume is rolled back, with no server in reach that knows better, is the same case, also just after it was replaced and before the directory has heard so.
 
-**For users.** If the servers that held the directory at some earlier time start with no newer server in reach, and each was rolled back to a snapshot of that time or has been down since, apart from fewer than half that start empty, they serve the old state as if they had only lost power, until they meet a newer server.
-
 **Cost.** A move waits while a voter that stays is down, until that one is back or is removed. A cold start of a data group, or a restart of its sole voter, waits for group 0, and each start of a replica adds one read of the directory.
 Two empty disks among four voters need a force. No format changes.
 
@@ -37,3 +35,5 @@ the founders, one present and one former voter with the same lost disks as befor
 **Review.** A second person checked the argument, which holds, but for more cases than it named. Not every volume must be rolled back: a server that has been down since *t* holds those bytes anyway, and a cluster that lost power and one disk of three must serve too.
 So one snapshot, one empty folder and one absentee are enough, [even without a move](old-copies-start-a-stopped-group.md). Some volume must be rolled back unnoticed, as a majority took part in what followed *t*, and half of the voters being incomplete elects nobody.
 The four changed stories of revival keep their assertions, and each fails if the floor and the rule about incomplete voters are taken out.
+
+**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty disk no longer votes, so it cannot complete such a revival, and a client's bookmark stops one. `LateWitnessTest.oneOldVolumeBesideAnEmptyDiskAndAnAbsenteeNeedsNoWitness` and `LostHistoryTest` hold both. What remains is [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

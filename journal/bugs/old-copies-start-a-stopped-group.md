@@ -1,6 +1,6 @@
 # Old copies that are put back under a stopped group start it without a warning
 
-Reports: K25. Harm: lost data. State: partly fixed.
+Reports: K25. Harm: lost data. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -23,8 +23,6 @@ A witness also lacks the last 100 ms, and the last second before a crash of its 
 
 **Test.** `LostFilesTest.oldCopiesOfMostFoldersStopTheGroup`, `anOldCopyIsNoticedThoughItWasWrittenOverThePresentFiles` and `DataFolderTest.copiedFoldersStartOnlyWithAnOperatorsConsentAndLoseNothing`, which failed before the fix. So did five cases of `LateWitnessTest`, before the late check. Two more hold that one old volume, and a witness that slept through a force, stop nothing. `LostFilesTest.oldSnapshotsOfAllVolumesStopTheGroup` and `oneOldSnapshotAndOneEmptyDiskStopTheGroup` are expected to fail, as is `LateWitnessTest.itDoesSoThoughThePowerFailsBeforeTheWitnessHasSavedAnything`.
 
-**For users.** If every replica that held a commit loses it, some by a volume that is rolled back to a snapshot (or a folder that is copied back on a file system without times of birth) and fewer than half of the group by an empty or damaged disk, and no server that remembers later writes is in reach at the start, the group can start without that commit, and serves until it meets such a server, which may lack the last second before the loss and must come within 16,384 elections.
-
 **Review.** A second person found the argument sound only for snapshots of all volumes, and built the witnesses for three replicas too (`DataFolderTest.snapshotsOfMostVolumesStopTheGroupIfAServerThatLacksTheCommitsRemembersMore`, which failed before). The false alarm that had stood against that is gone, as a store ignores what was heard before its present log began (`aServerThatSleptThroughTheReplacementOfDisksRaisesNoAlarm`, which fails without that rule). JDK 17 and 25 give the same time of birth on ext4. No other file system was tried.
 `LostHistoryTest` rolls back all stores under running gateways, which would now object. It keeps them out of reach until the elections are over, and loses their later questions, so it still tests a loss that no store has noticed, with the same assertions.
 
@@ -35,3 +33,5 @@ A witness that loses power before it has saved the news holds the same bytes as 
 1,200 random runs with restarts, added groups, replaced servers, new disks, forces and a sleeping witness raised no false alarm, nor did 500 harsh seeds. One is left, by reading: a second force that loses every log before the first has raised the floor may go on in lower terms. The witnesses then stop the group, and it needs another force.
 
 **Review.** A fourth person read those two mends, and found no way in which they stop a group whose log still has all that it has committed.
+
+**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty or damaged disk no longer votes, a cold start waits for half of the other stores, and a client's bookmark stops the group. `LostFilesTest.oneOldSnapshotAndOneEmptyDiskStopTheGroup`, `AwaitedWitnessTest`, `LostHistoryTest` and `RollbackTest` hold that. What remains is [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

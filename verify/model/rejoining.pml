@@ -12,6 +12,9 @@
  * minority of the present voters may lose theirs too. With DIRECTORY as well, a former voter loses data only once its move has
  * settled, and every start reads the floor of that time.
  *
+ * A loss is unnoticed, as a rule. Beside those, NOTICED restarts may find a disk that is empty or known to be old, on any number of
+ * servers. Such a replica is incomplete until it is readmitted. Witnesses are left out, as they only turn one kind of loss into the other.
+ *
  * The properties: no term has two leaders, and every later leader and every later commit has all committed entries.
  */
 
@@ -41,6 +44,9 @@
 #endif
 #ifndef AT_ONCE
 #define AT_ONCE 1       /* How many servers may have lost data and not yet been readmitted. It must be a minority. */
+#endif
+#ifndef NOTICED
+#define NOTICED 0
 #endif
 #ifndef DISCARDS
 #define DISCARDS 0      /* How often a server that has been removed may discard its replica. */
@@ -81,6 +87,7 @@ typedef Server {
 
     mtype role = FOLLOWER;
     bool rejoining;
+    bool incomplete;
     byte madeAtStart;   /* While it rejoins: entries with higher numbers are fresh. */
 
     /* As a candidate. */
@@ -104,7 +111,7 @@ byte directorysFloor;
 /* Only the properties and the bounds use these. */
 byte chosen, chosenInTerm, termsLed;
 byte amnesiacs;
-byte changes, restarts, losses, discards;
+byte changes, restarts, losses, noticed, discards;
 
 inline follow(newTerm) {
     me.voted = me.voted && me.term == newTerm;
@@ -159,8 +166,10 @@ inline voteFor(candidate) {
 
 #ifdef NO_FLOOR
 #define MAY_BACK(log) true
-#else
+#elif defined(INCOMPLETE_VOTES)
 #define MAY_BACK(log) (!me.rejoining || POSITION(log) >= me.floor)
+#else
+#define MAY_BACK(log) (!me.rejoining || (!me.incomplete && POSITION(log) >= me.floor))
 #endif
 
 #define IS_UNANIMOUS ((me.granted & MY_VOTERS) == MY_VOTERS)
@@ -356,6 +365,7 @@ end:
         me.rejoining && (entries[me.log].path & committedByMaker & FRESH_ENTRIES) != 0 ->
         printf("%d is readmitted\n", _pid);
         me.rejoining = false;
+        me.incomplete = false;
         me.madeAtStart = 0;
         amnesiacs = amnesiacs & ~ONLY(_pid)
     }
@@ -375,6 +385,20 @@ end:
                 restarts++; losses++;
                 amnesiacs = amnesiacs | ONLY(_pid);
                 me.log = e; me.term = entries[e].term; me.voted = false; me.floor = 0;
+                restart()
+            :: else
+            fi;
+            e = 0
+        }
+    }
+    :: atomic { /* Restart with a disk that is empty, or is known to be old. */
+        MAY_FAIL && restarts < RESTARTS && noticed < NOTICED ->
+        select (e : 0 .. me.log);
+        d_step {
+            if
+            :: HOLDS(me.log, e) ->
+                restarts++; noticed++;
+                me.log = e; me.term = entries[e].term; me.voted = false; me.floor = 0; me.incomplete = true;
                 restart()
             :: else
             fi;

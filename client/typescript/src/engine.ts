@@ -26,8 +26,6 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly tickListeners = new Listeners();
   /** They are called at once, while the latest snapshot still has the share. */
   readonly beforeDeletion = new Set<() => void>();
-  /** Whether the connection has closed by itself for that reason. Watchers are then still told that the shares are gone. */
-  hasLostHistory = false;
   readonly connection: Connection;
   readonly requests: Requests;
   readonly openings: Openings;
@@ -175,12 +173,6 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.openings.onDownloadLost();
     this.#shortcuts.closeAll();
     this.#intake.onSessionLost();
-  }
-
-  onHistoryLost(): void {
-    this.hasLostHistory = true;
-    this.views.withdrawAll();
-    this.#onView();
   }
 
   onTick(): void {

@@ -141,7 +141,6 @@ const REFUSALS: Record<Problem['code'], RefusalReason> = {
   malformed: 'invalid',
   wrongVersion: 'invalid',
   wrongCluster: 'closed',
-  lostHistory: 'closed',
   unauthenticated: 'denied',
   forbidden: 'denied',
   noSuchShare: 'invalid',

@@ -270,7 +270,7 @@ export class Hawser extends Handle {
     let lastSeen = new Map<string, ShareCopy>();
     const tell = (after: Snapshot) => {
       const changes = { before: seen, after, lastSeen, deletedShares: seen.sharesDeletedBy(after) };
-      if (this.state === 'closed' && !this.#engine.hasLostHistory) return;
+      if (this.state === 'closed') return;
       const hasClosed = heedsClosings && after.copies.size < seen.copies.size;
       if (!after.hasChangedSince(seen) && !hasClosed && changes.deletedShares.length === 0) return;
       seen = after;

@@ -73,7 +73,6 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     awaitsUrgentAnswer: () => calls.areUrgent,
     onMovingAsAsked() {},
     onSessionLost() {},
-    onHistoryLost() {},
     onTick() {},
   };
   const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener, learnsGateways);

@@ -519,7 +519,7 @@ describe('two sessions and two histories', () => {
 
     expect(gateway.dials).toBeGreaterThan(dials);
     expect(time()).toBe(102);
-    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100 }]);
+    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100, signature: -7n }]);
   });
 
   test("a main session hears of a shortcut's bookmark ahead of an attempt, and may then enter another era", async () => {
@@ -528,7 +528,7 @@ describe('two sessions and two histories', () => {
     await leader.say(wire.bookmark(7n, 100), add(YARD, 102), end(102), wire.deleted([YARD]));
 
     await rewriteSlot();
-    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100 }]);
+    expect(gateway.take('bookmarks').bookmarks).toEqual([{ group: 1, era: 7n, index: 100, signature: -7n }]);
     await gateway.say(wire.bookmark(7n, 100), wire.bookmark(9n, 200), add(YARD, 120), end(120));
 
     expect(time()).toBe(120);

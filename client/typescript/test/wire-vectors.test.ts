@@ -22,8 +22,8 @@ const range = { from: 'a', to: 'b' };
 const problem: Problem = { code: 'tryElsewhere', text: 'Å ⚓' };
 
 const bookmarks = [
-  { group: 0, era: -7n, index: 2 },
-  { group: 200, era: 9n, index: time },
+  { group: 0, era: -7n, index: 2, signature: 5n },
+  { group: 200, era: 9n, index: time, signature: -6n },
 ];
 
 const points = [{ share: 7, position: unhex('01016105') }];

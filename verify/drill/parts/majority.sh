@@ -14,8 +14,8 @@ lose_majority 3 2 3
 power_on 3
 whole
 
-step "Start a stand-in"
-lose_majority 3 1 3
+step "Start a stand-in while the others run"
+power_off 3
 set_up 4 c
 configure 4 id 3
 enable 4

@@ -41,8 +41,6 @@ export interface ConnectionListener {
   /** The session is about to be given up for another, at its gateway's wish. */
   onMovingAsAsked(): void;
   onSessionLost(): void;
-  /** The connection is about to close, as the process's copies hold something that the cluster has lost. */
-  onHistoryLost(): void;
   /** Called four times a second, and when the state has changed. */
   onTick(): void;
 }
@@ -423,10 +421,6 @@ export class Connection {
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {
     const told = { ...problem, text: `Gateway ${this.#session?.url} says: ${problem.text}` };
     if (problem.code === 'wrongCluster') return this.#onOtherCluster(told.text);
-    if (problem.code === 'lostHistory') {
-      this.listener.onHistoryLost();
-      return this.close(told.text);
-    }
     if (refusalFor(problem).reason === 'denied') this.tokens.onRejected();
     this.#addresses.onRefused();
     this.#abandon(told);

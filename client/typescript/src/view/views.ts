@@ -124,14 +124,6 @@ export class Views {
     this.#copiesChanged = true;
   }
 
-  /** Makes every share unavailable, as the copies hold something that the cluster has lost. */
-  withdrawAll(): void {
-    this.dropStaged();
-    for (const share of this.receivedShares) this.setAside(share);
-    this.#publish();
-    this.#lastWhole = undefined;
-  }
-
   dropStaged(): void {
     this.#staged.clear();
     this.#stagedCommits.length = 0;

@@ -6,13 +6,16 @@ export interface Bookmark {
   readonly group: number;
   readonly era: bigint;
   readonly index: number;
+  /** Shows that a gateway gave it out. The process only hands it back. */
+  readonly signature: bigint;
 }
 
-export const writeBookmark = (out: Writer, { group, era, index }: Bookmark): Writer =>
-  out.varint(group).i64(era).varint(index);
+export const writeBookmark = (out: Writer, { group, era, index, signature }: Bookmark): Writer =>
+  out.varint(group).i64(era).varint(index).i64(signature);
 
 export const readBookmark = (input: Reader): Bookmark => ({
   group: input.varint(),
   era: input.i64(),
   index: input.varint(),
+  signature: input.i64(),
 });

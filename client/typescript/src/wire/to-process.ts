@@ -15,7 +15,6 @@ const PROBLEMS = [
   'overloaded',
   'unavailable',
   'tryElsewhere',
-  'lostHistory',
 ] as const;
 const DENIALS = [
   'conflict',

@@ -122,7 +122,7 @@ export const wire = {
   moved: (share: number, group: number) => new Writer().byte(34).varint(share).varint(group),
   deniedAsMoved: ({ id, number }: Named) =>
     writeId(new Writer().byte(9), id).varint(number).varint(7).byte(12).varint(0).key(''),
-  bookmark: (era: bigint, index: number) => new Writer().byte(40).varint(1).varint(1).i64(era).varint(index),
+  bookmark: (era: bigint, index: number) => new Writer().byte(40).varint(1).varint(1).i64(era).varint(index).i64(-era),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
   excerpt(share: number, through: number, entries: Writer[]) {

@@ -185,11 +185,7 @@ export class ScriptedGateway {
   }
 
   bookmark(group: number, era: bigint, index: number): Promise<void> {
-    return this.#say(new Writer().byte(40).varint(1).varint(group).i64(era).varint(index));
-  }
-
-  sayHistoryIsLost(): Promise<void> {
-    return this.#say(new Writer().byte(2).byte(10).string('The cluster has lost it.'));
+    return this.#say(new Writer().byte(40).varint(1).varint(group).i64(era).varint(index).i64(era + BigInt(index)));
   }
 
   sendAway(): Promise<void> {

@@ -79,7 +79,7 @@ class DamagedLogsTest {
             }
             Ran status = hawser("status", "-c", cluster.addresses());
             assertThat(status.exitStatus()).isEqualTo(3);
-            assertThat(status.output()).contains("group 1 stays stopped", "commits may be lost", "hawser recover");
+            assertThat(status.output()).contains("group 1 stays stopped", "damaged", "hawser recover");
         }
     }
 

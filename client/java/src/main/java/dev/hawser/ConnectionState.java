@@ -11,7 +11,6 @@ public enum ConnectionState {
     DEGRADED,
     /** No gateway is answering, and the library keeps trying. Local reads work; commits end as refused. */
     DISCONNECTED,
-    /** The connection has ended for good. It also closes itself after an error that may have damaged its copies, such as a full heap,
-     * and if the cluster has lost something that they hold. */
+    /** The connection has ended for good. It also closes itself after an error that may have damaged its copies, such as a full heap. */
     CLOSED
 }

@@ -261,12 +261,6 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         if (problem.code() == Problem.Code.WRONG_CLUSTER) {
             LOG.error("This connection is closed for good, as its copies are of another cluster. {}", problem.text());
             close(problem);
-        } else if (problem.code() == Problem.Code.LOST_HISTORY) {
-            LOG.error(
-                    "This connection is closed for good, as its copies hold what the cluster has lost. {}",
-                    problem.text());
-            views.withdrawAll();
-            close(problem);
         } else if (problem.code() == Problem.Code.MALFORMED) {
             LOG.warn("{}", problem.text());
             requests.failIf(

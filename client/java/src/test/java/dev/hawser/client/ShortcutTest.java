@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.wire.SignedBookmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -403,7 +404,7 @@ class ShortcutTest extends ClientStory {
     }
 
     private static ToProcess.Bookmarks bookmark(long era, long index) {
-        return new ToProcess.Bookmarks(List.of(new Bookmark(1, era, index)));
+        return new ToProcess.Bookmarks(List.of(new SignedBookmark(new Bookmark(1, era, index), era + index)));
     }
 
     private Attempt submitByShortcut(CompletableFuture<?> call) {

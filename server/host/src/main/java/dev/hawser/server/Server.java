@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.admin.AwaitedWitnesses;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -137,7 +138,7 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        catalog = new ServerCatalog(control, clock, new Admin(control, chores, survey), deletions);
+        catalog = new ServerCatalog(control, courier, clock, new Admin(control, chores, survey), deletions);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         storeChanges = new StoreChanges(control, courier);
         copy.onLearned(directory -> {
@@ -298,6 +299,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
+                this::onDirectoryLost,
                 timekeeper,
                 storeChanges);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
@@ -348,6 +350,12 @@ public final class Server {
             return "this store has yet to learn the time, from all groups or from enough of the other stores";
         }
         return gateway != null && gateway.lacksMajority() ? TimeRounds.NO_MAJORITY.text() : "";
+    }
+
+    private void onDirectoryLost(int gateway) {
+        if (replicas != null) {
+            replicas.stopDirectory("a client of gateway " + gateway);
+        }
     }
 
     private void reconcile() {
@@ -449,6 +457,7 @@ public final class Server {
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : gateway.report().thenApply(Optional::of);
         Placer.Report placement = placer.report();
+        AwaitedWitnesses awaited = witnesses.awaited();
         String memoryShortage = replicaLimit.shortage();
         boolean keepsTime = !timekeeper.isMissed();
         Problem fork = control.copy().fork();
@@ -465,6 +474,7 @@ public final class Server {
                                 keepsTime,
                                 gateway != null && gateway.lacksMajority(),
                                 memoryShortage,
+                                awaited,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 placement,

@@ -1,5 +1,8 @@
 package dev.hawser.server;
 
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.peers.Courier;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
@@ -34,8 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory as this server's gateway and stores see it: the copy where that will do, and else group 0. */
 final class ServerCatalog implements Catalog {
+    private static final Problem DIRECTORY_LOST = new Problem(
+            Problem.Code.TRY_ELSEWHERE,
+            "the directory has lost changes that this client has seen, and stops; see 'hawser status'");
 
     private final Control control;
+    private final Courier courier;
     private final ClusterClock clock;
     private final Admin admin;
     private final ShareFinder finder;
@@ -45,9 +52,10 @@ final class ServerCatalog implements Catalog {
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
 
-    ServerCatalog(Control control, ClusterClock clock, Admin admin, Deletions deletions) {
+    ServerCatalog(Control control, Courier courier, ClusterClock clock, Admin admin, Deletions deletions) {
         this.deletions = deletions;
         this.control = control;
+        this.courier = courier;
         this.clock = clock;
         this.admin = admin;
         finder = new ShareFinder(control.copy(), control.client(), control.paths());
@@ -183,12 +191,19 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer) {
-        Answer<Boolean> onLoop = answer.on(loop);
-        control.loop()
-                .execute(() -> control.client()
-                        .refresh(onLoop.after(
-                                fresh -> onLoop.accept(fresh.history().holds(bookmark)))));
+    public void judge(Bookmark bookmark, Loop loop, Answer<Bookmark> held) {
+        Answer<Bookmark> onLoop = held.on(loop);
+        control.loop().execute(() -> control.client().refresh(onLoop.after(fresh -> {
+            if (fresh.history().holds(bookmark)) {
+                onLoop.accept(bookmark);
+                return;
+            }
+            // Only a leader that has proved that it leads answers a fresh read. The process brings its bookmark again until the group stops.
+            for (int holder : fresh.layout().group(Directory.GROUP).holders()) {
+                courier.send(Mailbox.ofServer(holder), new ToServer.DirectoryLost());
+            }
+            onLoop.fail(DIRECTORY_LOST);
+        })));
     }
 
     @Override

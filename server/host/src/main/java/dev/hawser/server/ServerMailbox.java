@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import java.util.function.IntConsumer;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -22,6 +23,7 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
+        IntConsumer onDirectoryLost,
         Timekeeper timekeeper,
         StoreChanges storeChanges)
         implements Courier.Handler<ToServer> {
@@ -65,6 +67,8 @@ record ServerMailbox(
             witnesses.onAsk(from, ask);
         } else if (message instanceof ToServer.Remembered remembered) {
             witnesses.onRemembered(from, remembered);
+        } else if (message instanceof ToServer.DirectoryLost) {
+            onDirectoryLost.accept(from);
         } else if (message instanceof ToServer.Kept kept) {
             witnesses.seenCommits().onKept(kept);
         } else if (message instanceof ToServer.Forward forward) {

@@ -24,6 +24,16 @@ public final class Folders {
         }
     }
 
+    /** Renames a folder, in place of any that has the new name. Its files keep their times of birth. */
+    public static void move(Path from, Path to) {
+        delete(to);
+        try {
+            Files.move(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Deletes a folder and all in it, if it exists. */
     public static void delete(Path folder) {
         if (!Files.exists(folder)) {

@@ -36,7 +36,7 @@ public interface Replica {
      * Says that the group lacks commits which it had confirmed. All replicas then count as incomplete, elect nobody, and keep their files.
      * The machine hears nothing within the call.
      */
-    void stopFork();
+    void stopFork(String witness);
 
     /** Returns the end of its log. */
     Position last();

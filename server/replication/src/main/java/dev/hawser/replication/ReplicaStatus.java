@@ -1,5 +1,6 @@
 package dev.hawser.replication;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -11,7 +12,7 @@ import java.util.List;
  * @param learners the members that do not vote yet
  * @param electors the voters by its newest entry, committed or not, of whom it needs a majority to be elected
  * @param waitingFor while rejoining, the servers that it has yet to hear from
- * @param incomplete whether it has dropped damaged data that may have been confirmed, and has not fetched it again yet
+ * @param loss why it may lack confirmed data, until it has caught up. It takes no part in elections meanwhile
  * @param resting whether it has lately given up the lead for its narrow link, and should not be handed it back yet
  */
 public record ReplicaStatus(
@@ -24,8 +25,21 @@ public record ReplicaStatus(
         List<Integer> learners,
         List<Integer> electors,
         List<Integer> waitingFor,
-        boolean incomplete,
+        @Nullable Loss loss,
         boolean resting) {
+
+    /**
+     * What is known of the data that a replica lacks.
+     *
+     * @param startedEmpty whether this run began without any, as every newcomer does
+     * @param witness who has seen commits that the whole group lacks, if this run has heard of that
+     */
+    public record Loss(boolean startedEmpty, @Nullable String witness) {}
+
+    /** Tells whether an operator should hear that it has lost data, though its group may still mend that. */
+    public boolean incomplete() {
+        return loss != null && !loss.startedEmpty();
+    }
 
     /** What a replica may do. */
     public enum Role {

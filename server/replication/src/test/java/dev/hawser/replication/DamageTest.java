@@ -1,5 +1,7 @@
 package dev.hawser.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,18 +122,32 @@ class DamageTest {
     }
 
     @Test
-    void oneDamagedReplicaAtATimeNeverStopsAColdStart() {
+    void oneDamagedReplicaAtATimeIsMendedWhileTheOthersRun() {
         var cluster = Cluster.of(3);
         for (Node damaged : cluster.nodes()) {
             cluster.commit(10);
             damageLogHalfway(damaged);
 
-            cluster.nodes().forEach(Node::restart);
+            damaged.restart();
 
             cluster.nodes().forEach(node -> cluster.awaitCaughtUp(node.id()));
             assertThat(damaged.disk().namesLike(SET_ASIDE)).isNotEmpty();
             assertThat(damaged.status().incomplete()).isFalse();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void oneDamagedReplicaStopsAColdStart(int replicas) {
+        var cluster = Cluster.of(replicas);
+        cluster.commit(10);
+        damageLogHalfway(cluster.node(2));
+
+        cluster.nodes().forEach(Node::restart);
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        assertThat(cluster.nodes()).filteredOn(node -> node.status().incomplete()).containsExactly(cluster.node(2));
     }
 
     @Test

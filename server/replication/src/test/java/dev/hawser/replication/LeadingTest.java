@@ -200,7 +200,7 @@ class LeadingTest {
 
         ReplicaStatus leader = cluster.node(2).status();
         var stale = new Envelope(
-                leader.term() - 1, 7, Credential.FOUNDER, false, new Message.Ack(1, leader.appliedIndex() + 1));
+                leader.term() - 1, 7, Credential.FOUNDER, new Message.Ack(1, leader.appliedIndex() + 1));
         cluster.network().deliver(new Network.Packet(3, new Mailbox(2, Mailbox.Kind.RAFT, 0), stale.encode()));
         cluster.runMillis(100);
 

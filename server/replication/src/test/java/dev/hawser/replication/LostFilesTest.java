@@ -174,20 +174,6 @@ class LostFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
-    void oldSnapshotsOfAllVolumesStopTheGroup() {
-        var cluster = Cluster.of(3);
-        List<MemoryDisk> old =
-                cluster.nodes().stream().map(node -> node.disk().copy()).toList();
-        cluster.commit(10);
-        cluster.nodes().forEach(node -> node.restartWith(old.get(node.id() - 1)));
-
-        assertStaysStopped(cluster);
-    }
-
-    /** The three cannot tell this from a loss of power in which server 3 lost its disk, after which they must serve. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
     void oneOldSnapshotAndOneEmptyDiskStopTheGroup() {
         var cluster = Cluster.of(3);
         MemoryDisk old = cluster.node(2).disk().copy();

@@ -107,6 +107,7 @@ class MovingTest {
 
         cluster.node(4).crash();
         cluster.node(5).crash();
+        MemoryDisk own = cluster.node(2).disk();
         cluster.node(2).restartWith(new MemoryDisk());
         cluster.node(3).restartWith(new MemoryDisk());
         cluster.network().heal();
@@ -118,6 +119,9 @@ class MovingTest {
 
         cluster.node(4).start();
         cluster.node(5).start();
+        cluster.runMillis(5_000);
+        assertThat(cluster.leader(0)).isEmpty();
+        cluster.node(2).restartWith(own);
         cluster.commit(1);
     }
 
@@ -153,19 +157,6 @@ class MovingTest {
         cluster.node(4).start();
         cluster.node(5).start();
         cluster.commit(1);
-    }
-
-    /** No floor is in reach, as in the directory's own group. The three cannot tell this from a loss of power. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/former-voters-revive-a-group.md", withExceptions = AssertionError.class)
-    void volumesThatAreAllRolledBackDoNotReviveTheGroupThoughNoNewerServerIsInReach() {
-        List<MemoryDisk> old = copiesOfTheFounders();
-        cluster.moveTo(0, List.of(3, 4, 5));
-        cluster.commit(5);
-
-        putBackTheFounders(old);
-
-        assertThat(cluster.leader(0)).isEmpty();
     }
 
     @Test
@@ -258,6 +249,7 @@ class MovingTest {
         int interval = 400;
         var roomy = new Cluster(1, 4, 3, 1, ReplicationSettings.tiny().withCheckpointsAfter(1 << 20, interval)).start();
         Node leader = roomy.node(1);
+        MemoryDisk old = roomy.node(2).disk().copy();
         roomy.network().isolate(3);
         roomy.commit((int) (interval - 43 - leader.status().appliedIndex()));
 
@@ -278,7 +270,7 @@ class MovingTest {
 
         roomy.network().heal();
         leader.restart();
-        roomy.node(2).restartWith(new MemoryDisk());
+        roomy.node(2).restartWith(old);
         roomy.node(3).restart();
 
         roomy.commit(1);

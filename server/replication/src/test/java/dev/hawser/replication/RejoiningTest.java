@@ -30,6 +30,7 @@ class RejoiningTest {
         cluster.network().isolate(3);
         cluster.commit(20);
         cluster.node(1).crash();
+        MemoryDisk own = cluster.node(2).disk();
         cluster.node(2).restartWith(new MemoryDisk());
         cluster.network().heal();
 
@@ -38,6 +39,9 @@ class RejoiningTest {
         assertThat(cluster.leader(0)).isEmpty();
         assertThat(cluster.node(2).status().waitingFor()).containsExactly(1);
         cluster.node(1).start();
+        cluster.runMillis(5_000);
+        assertThat(cluster.leader(0)).as("a leader by the empty disk's vote").isEmpty();
+        cluster.node(2).restartWith(own);
         assertThat(cluster.awaitLeader().ledger().count()).isEqualTo(21);
     }
 

@@ -125,7 +125,9 @@ class TwinTest {
     void aRestartedReplicaThatNeverHeardOfTheStandInDoesNotElectTheReplacedRun() {
         // Server 2 votes for the stand-in's leader, but gets no entries.
         cluster.network().drop(packet -> packet.to() == 2 && !isAboutAnElection(packet.message()));
-        replace(3);
+        // Only a stand-in on a snapshot can vote without having caught up.
+        cluster.node(3).loop().pauseFor(FROZEN_MICROS);
+        cluster.startStandIn(3, cluster.node(3).disk().copy());
         cluster.node(1).restart();
         cluster.node(2).restart();
         cluster.commit(5);

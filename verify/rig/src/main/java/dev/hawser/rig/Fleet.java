@@ -1,5 +1,8 @@
 package dev.hawser.rig;
 
+import dev.hawser.launch.Folders;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ public final class Fleet {
     private final LocalCluster cluster;
     private final List<ServerProcess> inService;
     private final Deque<ServerProcess> spares;
+    private final Set<ServerProcess> withLostDisk = new LinkedHashSet<>();
 
     /** Starts so many of the cluster's servers, and waits until they are ready. The rest are spares. */
     public Fleet(LocalCluster cluster, int founders) {
@@ -111,7 +115,45 @@ public final class Fleet {
 
     /** Kills the server, and gives it the disk that was kept. */
     public void rollBack(ServerProcess server) {
+        wipe(server);
         server.restoreDataFrom(oldDiskOf(server));
+    }
+
+    /** Kills the server, and leaves it an empty disk. The first that it loses is put aside for {@link #mendLostDisks}. */
+    public void wipe(ServerProcess server) {
+        server.kill();
+        if (withLostDisk.add(server)) {
+            Folders.move(server.dataFolder(), lostDiskOf(server));
+        }
+        server.wipe();
+    }
+
+    /**
+     * Waits until the servers that have lost disks have caught up. A group that needs their votes stays stopped instead, and its status must
+     * say so. They then get their disks back, so that the run goes on with the same cluster. All faults must have ended.
+     */
+    public void mendLostDisks(Operator operator, Duration limit) {
+        withLostDisk.retainAll(inService);
+        if (withLostDisk.isEmpty()) {
+            return;
+        }
+        boolean areNeeded = operator.await(limit, status -> Operator.staysStopped(status) || withLostDisk.stream().allMatch(ServerProcess::isReady))
+                .filter(Operator::staysStopped)
+                .isPresent();
+        for (ServerProcess server : withLostDisk) {
+            if (areNeeded) {
+                server.kill();
+                Folders.move(lostDiskOf(server), server.dataFolder());
+                // The server may have written more to the other disk, and its witnesses would hold that against this one.
+                Folders.delete(server.dataFolder().resolve("witness"));
+                server.start();
+            }
+        }
+        withLostDisk.clear();
+    }
+
+    private Path lostDiskOf(ServerProcess server) {
+        return cluster.folder().serverFolder(server.id()).resolve("lost-data");
     }
 
     private Path oldDiskOf(ServerProcess server) {

@@ -45,6 +45,11 @@ public final class Operator {
         return isWholeButForOverload(status) && !isOverloaded(status);
     }
 
+    /** Tells whether a group needs the vote of a replica that has lost data. */
+    public static boolean staysStopped(ClusterStatus status) {
+        return status.problems().stream().anyMatch(problem -> problem.contains("stays stopped"));
+    }
+
     public static boolean isOverloaded(ClusterStatus status) {
         return status.problems().stream().anyMatch(problem -> problem.startsWith(OVERLOAD));
     }

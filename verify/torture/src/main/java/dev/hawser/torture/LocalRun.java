@@ -53,7 +53,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
 
     private void playRounds(Fleet fleet, Zones zones, Network network, Referee referee) {
         Clients clients = referee.clients();
-        var nemesis = new Nemesis(fleet, shape.replicas, network, clients, load.seed(), diary);
+        var nemesis = new Nemesis(fleet, shape.replicas, network, clients, load, diary);
         var changes = new Changes(fleet, zones, nemesis, referee.hawser(), load, diary);
         var moves = new ShareMoves(referee.hawser(), referee.shares(), load, diary);
         referee.demandRecovery();

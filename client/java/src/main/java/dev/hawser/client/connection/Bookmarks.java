@@ -1,6 +1,6 @@
 package dev.hawser.client.connection;
 
-import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,22 +14,22 @@ import java.util.TreeSet;
  * bring two histories, and only one of them would be remembered.
  */
 final class Bookmarks {
-    private final Map<Integer, Bookmark> byGroup = new TreeMap<>();
-    private final Map<Integer, Bookmark> unknownToMainSession = new TreeMap<>();
+    private final Map<Integer, SignedBookmark> byGroup = new TreeMap<>();
+    private final Map<Integer, SignedBookmark> unknownToMainSession = new TreeMap<>();
 
     /** The groups in which a shortcut has got ahead, until the main session has come as far or has echoed the bookmark. */
     private final Set<Integer> unconfirmed = new TreeSet<>();
 
-    List<Bookmark> all() {
+    List<SignedBookmark> all() {
         return List.copyOf(byGroup.values());
     }
 
     /** Takes the main session's bookmarks, or returns false if the session must be replaced, as it has missed one of a shortcut. */
-    boolean noteFromMainSession(List<Bookmark> bookmarks) {
+    boolean noteFromMainSession(List<SignedBookmark> bookmarks) {
         if (bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
             return false;
         }
-        for (Bookmark bookmark : bookmarks) {
+        for (SignedBookmark bookmark : bookmarks) {
             if (bookmark.index() >= known(bookmark.group()).index()) {
                 byGroup.put(bookmark.group(), bookmark);
                 unknownToMainSession.remove(bookmark.group());
@@ -40,11 +40,11 @@ final class Bookmarks {
     }
 
     /** Takes a shortcut's bookmarks, or returns false if it must be given up, as only the main session leads into another era. */
-    boolean noteFromShortcut(List<Bookmark> bookmarks) {
+    boolean noteFromShortcut(List<SignedBookmark> bookmarks) {
         if (!bookmarks.stream().allMatch(this::isOfKnownEra)) {
             return false;
         }
-        for (Bookmark bookmark : bookmarks) {
+        for (SignedBookmark bookmark : bookmarks) {
             if (bookmark.index() > known(bookmark.group()).index()) {
                 byGroup.put(bookmark.group(), bookmark);
                 unknownToMainSession.put(bookmark.group(), bookmark);
@@ -61,20 +61,20 @@ final class Bookmarks {
     }
 
     /** Returns those in which a shortcut has got ahead of the main session since the last call. */
-    List<Bookmark> takeUnknownToMainSession() {
+    List<SignedBookmark> takeUnknownToMainSession() {
         if (unknownToMainSession.isEmpty()) {
             return List.of();
         }
-        List<Bookmark> taken = List.copyOf(unknownToMainSession.values());
+        List<SignedBookmark> taken = List.copyOf(unknownToMainSession.values());
         unknownToMainSession.clear();
         return taken;
     }
 
-    private boolean isOfKnownEra(Bookmark bookmark) {
+    private boolean isOfKnownEra(SignedBookmark bookmark) {
         return known(bookmark.group()).era() == bookmark.era();
     }
 
-    private Bookmark known(int group) {
-        return byGroup.getOrDefault(group, Bookmark.none(group));
+    private SignedBookmark known(int group) {
+        return byGroup.getOrDefault(group, SignedBookmark.none(group));
     }
 }

@@ -5,7 +5,7 @@ import dev.hawser.client.ClientSettings;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
-import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -145,7 +145,7 @@ public final class Connection {
     }
 
     /** Returns false if the shortcut must be given up, as it may bring another history than the main session. */
-    public boolean takeShortcutsBookmarks(List<Bookmark> brought) {
+    public boolean takeShortcutsBookmarks(List<SignedBookmark> brought) {
         return bookmarks.noteFromShortcut(brought);
     }
 
@@ -199,7 +199,7 @@ public final class Connection {
     public void send(byte[] message) {
         if (session != null && session.isWelcomed() && state() != ConnectionState.CLOSED) {
             // The message may rest on what a shortcut has brought.
-            List<Bookmark> news = bookmarks.takeUnknownToMainSession();
+            List<SignedBookmark> news = bookmarks.takeUnknownToMainSession();
             if (!news.isEmpty()) {
                 session.send(new ToGateway.Bookmarks(news).encode());
             }
@@ -408,7 +408,7 @@ public final class Connection {
         // Nor does a given one, while another may still lead to ours.
         boolean counts = addresses().isGiven(from.address())
                 && (problem.code() != Problem.Code.WRONG_CLUSTER || addresses().allLeadElsewhereWith(from.address()));
-        if (counts || problem.code() == Problem.Code.LOST_HISTORY) {
+        if (counts) {
             listener.onRejected(told);
         }
     }

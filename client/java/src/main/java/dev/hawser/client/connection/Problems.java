@@ -23,7 +23,7 @@ public final class Problems {
             case UNAUTHENTICATED, FORBIDDEN -> RefusalReason.DENIED;
             case OVERLOADED -> RefusalReason.OVERLOADED;
             case UNAVAILABLE, TRY_ELSEWHERE -> RefusalReason.UNAVAILABLE;
-            case MALFORMED, WRONG_VERSION, WRONG_CLUSTER, LOST_HISTORY, NO_SUCH_SHARE, INVALID -> RefusalReason.INVALID;
+            case MALFORMED, WRONG_VERSION, WRONG_CLUSTER, NO_SUCH_SHARE, INVALID -> RefusalReason.INVALID;
         };
     }
 }

@@ -396,15 +396,6 @@ public final class Views {
         stagedCatchUp = true;
     }
 
-    /** Makes every share unavailable, as the copies hold something that the cluster has lost. There must be no session. */
-    public void withdrawAll() {
-        setAside(List.copyOf(byId.values()));
-        publish();
-        synchronized (this) {
-            lastWhole = null;
-        }
-    }
-
     /** Closes those of the shares that are open, whoever is using them, and tells the watchers. */
     public void onDeleted(List<Integer> ids) {
         List<LiveShare> deleted =

@@ -1,11 +1,13 @@
 package dev.hawser.kernel.wire;
 
+import java.util.function.ToIntFunction;
+import java.util.function.Function;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.List;
 
 /**
- * How far somebody has followed a group's history. A group whose disks are all put back uses the indexes that it
+ * How far somebody has followed a group's history. A group whose volumes are rolled back uses the indexes that it
  * has lost again, but in another era. So its leader can tell whether a copy holds anything that the group no longer has.
  *
  * @param era a random number that a leader logs when it takes office, or 0 for a bookmark that stands before everything
@@ -38,9 +40,13 @@ public record Bookmark(int group, long era, long index) {
     }
 
     public static List<Bookmark> readList(ByteReader in) {
-        List<Bookmark> bookmarks = in.readList(Bookmark::read);
+        return readList(in, Bookmark::read, Bookmark::group);
+    }
+
+    static <T> List<T> readList(ByteReader in, Function<ByteReader, T> read, ToIntFunction<T> group) {
+        List<T> bookmarks = in.readList(read);
         ByteReader.require(
-                bookmarks.size() <= MAX_COUNT && bookmarks.stream().allMatch(bookmark -> bookmark.group < MAX_COUNT),
+                bookmarks.size() <= MAX_COUNT && bookmarks.stream().mapToInt(group).allMatch(number -> number < MAX_COUNT),
                 "there are bookmarks for more groups than a cluster can have");
         return bookmarks;
     }

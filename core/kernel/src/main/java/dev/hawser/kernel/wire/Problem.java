@@ -19,9 +19,7 @@ public record Problem(Code code, String text) {
         /** A group that the request needs has no leader that this gateway can reach. */
         UNAVAILABLE,
         /** This gateway cannot serve now, but another may. */
-        TRY_ELSEWHERE,
-        /** The process's copies hold something that the cluster has lost, because its disks were put back. */
-        LOST_HISTORY
+        TRY_ELSEWHERE
     }
 
     public void write(ByteWriter out) {

@@ -33,7 +33,7 @@ public sealed interface ToGateway extends Message {
             long view,
             List<Integer> shares,
             Role role,
-            List<Bookmark> bookmarks,
+            List<SignedBookmark> bookmarks,
             List<ResumePoint> resumePoints)
             implements ToGateway {
         /** What the session is for. Each role has its own kind of message. */
@@ -63,7 +63,7 @@ public sealed interface ToGateway extends Message {
             return new Hello(version, cluster, token, view, shares, other, bookmarks, resumePoints);
         }
 
-        public Hello with(List<Bookmark> seen) {
+        public Hello with(List<SignedBookmark> seen) {
             return new Hello(version, cluster, token, view, shares, role, seen, resumePoints);
         }
 
@@ -78,7 +78,7 @@ public sealed interface ToGateway extends Message {
         @Override
         public void write(ByteWriter out) {
             if (!bookmarks.isEmpty()) {
-                out.writeByte(41).writeList(bookmarks, Bookmark::write);
+                out.writeByte(41).writeList(bookmarks, SignedBookmark::write);
             }
             if (!resumePoints.isEmpty()) {
                 out.writeByte(42).writeList(resumePoints, ResumePoint::write);
@@ -393,10 +393,10 @@ public sealed interface ToGateway extends Message {
     }
 
     /** Passes on the bookmarks that a shortcut has brought, so that the main session can watch over them too. */
-    record Bookmarks(List<Bookmark> bookmarks) implements ToGateway {
+    record Bookmarks(List<SignedBookmark> bookmarks) implements ToGateway {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeList(bookmarks, Bookmark::write);
+            out.writeByte(40).writeList(bookmarks, SignedBookmark::write);
         }
     }
 
@@ -404,7 +404,7 @@ public sealed interface ToGateway extends Message {
         int kind = in.readByte();
         return switch (kind) {
             case 1, 12, 13, 42 -> readHello(kind, in);
-            case 40 -> new Bookmarks(Bookmark.readList(in));
+            case 40 -> new Bookmarks(SignedBookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 3 -> new Close(in.readInt());
@@ -447,7 +447,7 @@ public sealed interface ToGateway extends Message {
     }
 
     private static Hello readHelloWithBookmarks(ByteReader in) {
-        List<Bookmark> bookmarks = Bookmark.readList(in);
+        List<SignedBookmark> bookmarks = SignedBookmark.readList(in);
         return readHello(in.readByte(), in).with(bookmarks);
     }
 

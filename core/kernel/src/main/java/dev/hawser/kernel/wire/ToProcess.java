@@ -383,10 +383,10 @@ public sealed interface ToProcess extends Message {
     }
 
     /** Says how far in their groups' histories the frames and excerpts that follow may reach. The process names the latest in each hello. */
-    record Bookmarks(List<Bookmark> bookmarks) implements ToProcess {
+    record Bookmarks(List<SignedBookmark> bookmarks) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(40).writeList(bookmarks, Bookmark::write);
+            out.writeByte(40).writeList(bookmarks, SignedBookmark::write);
         }
     }
 
@@ -448,7 +448,7 @@ public sealed interface ToProcess extends Message {
             case 32 -> new Done(in.readInt());
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
-            case 40 -> new Bookmarks(Bookmark.readList(in));
+            case 40 -> new Bookmarks(SignedBookmark.readList(in));
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -1,5 +1,7 @@
 package dev.hawser.server.directory;
 
+import java.util.Objects;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
@@ -45,8 +47,18 @@ public interface Catalog extends Roster {
     /** Returns how far this server's copy has got in the directory's history. */
     Bookmark bookmark();
 
-    /** Answers whether the directory's present history holds the bookmark. */
-    void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer);
+    /** Answers once a fresh read has shown that the directory holds the bookmark. If it does not, group 0 stops. */
+    void judge(Bookmark bookmark, Loop loop, Answer<Bookmark> held);
+
+    /** Signs a bookmark for a process. A gateway has sessions only once it has found its cluster. */
+    default SignedBookmark sign(Bookmark bookmark) {
+        return Objects.requireNonNull(secret()).sign(cluster(), bookmark);
+    }
+
+    /** Tells whether a gateway of this cluster has given the bookmark out. */
+    default boolean hasSigned(SignedBookmark signed) {
+        return sign(signed.bookmark()).equals(signed);
+    }
 
     /** Returns why this server serves only operators, if it has met another {@link History}. */
     @Nullable

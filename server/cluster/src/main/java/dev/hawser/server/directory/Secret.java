@@ -1,5 +1,7 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.nio.ByteBuffer;
@@ -15,19 +17,31 @@ public record Secret(long high, long low) {
 
     private static final String ALGORITHM = "HmacSHA256";
 
+    /** A process is told its owner's number, so no subject may have the same bytes as a bookmark. */
+    private static final int NOT_UTF_8 = 0xFF;
+
     /**
      * Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's, and it has 63 bits, so
      * that chance gives two of 10,000 subjects the same in one of 180 billion clusters.
      */
     public long ownerOf(String subject) {
+        return mac(subject.getBytes(StandardCharsets.UTF_8)).getLong() >>> 1;
+    }
+
+    /** Signs a bookmark for a process. A recovered cluster may keep the secret, so the signature also covers the cluster's id. */
+    public SignedBookmark sign(long cluster, Bookmark bookmark) {
+        var text = new ByteWriter().writeByte(NOT_UTF_8).writeLong(cluster);
+        bookmark.write(text);
+        return new SignedBookmark(bookmark, mac(text.toArray()).getLong());
+    }
+
+    private ByteBuffer mac(byte[] text) {
         byte[] key =
                 ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(key, ALGORITHM));
-            return ByteBuffer.wrap(mac.doFinal(subject.getBytes(StandardCharsets.UTF_8)))
-                            .getLong()
-                    >>> 1;
+            return ByteBuffer.wrap(mac.doFinal(text));
         } catch (GeneralSecurityException impossible) {
             throw new AssertionError("every JVM has " + ALGORITHM, impossible);
         }

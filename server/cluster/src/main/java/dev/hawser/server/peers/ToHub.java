@@ -144,14 +144,6 @@ public sealed interface ToHub extends Message {
         }
     }
 
-    /** Answers {@code AskLatest} if the hub has been fed something that the group has since lost. */
-    record Lost(int group, long round) implements ToHub {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(40).writeVarint(group).writeVarint(round);
-        }
-    }
-
     static ToHub read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -185,7 +177,6 @@ public sealed interface ToHub extends Message {
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             case 20 -> new NoCopy(in.readInt(), in.readInt());
-            case 40 -> new Lost(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

@@ -109,13 +109,12 @@ public sealed interface ToLane extends Message {
         }
     }
 
-    /** Answers {@code Judge}. A bookmark that is not held is lost for good. */
-    record Judged(long session, Bookmark asked, Bookmark fed, boolean held) implements ToLane {
+    /** Answers {@code Judge}. The group holds both bookmarks, as it stops if it lacks one. */
+    record Judged(long session, Bookmark asked, Bookmark fed) implements ToLane {
         @Override
         public void write(ByteWriter out) {
             asked.write(out.writeByte(40).writeVarint(session));
             fed.write(out);
-            out.writeBoolean(held);
         }
     }
 
@@ -191,7 +190,7 @@ public sealed interface ToLane extends Message {
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());
-            case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in), in.readBoolean());
+            case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
             case 70 -> TimeKept.readFields(in);
             case 71 -> TimeKeptVia.readFields(in);

@@ -238,6 +238,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Tells a replica of group 0 that a fresh read has lacked a version which a process has seen. */
+    record DirectoryLost() implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(58);
+        }
+    }
+
     /** Answers {@code ToGroup.AskKept}: the group has those commits, or an operator has given them up. */
     record Kept(Progress asked, Progress present) implements ToServer {
         @Override
@@ -370,6 +378,7 @@ public sealed interface ToServer extends Message {
             case 52 -> new AskCommitted(in.readVarint());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
+            case 58 -> new DirectoryLost();
             case 57 -> new Kept(Progress.read(in), Progress.read(in));
             case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
             case 71 -> new AskShowTime(in.readLong());

@@ -73,7 +73,7 @@ public final class Gateway {
 
     /** Starts the hub and the lanes, each on its loop. Any thread may call it. */
     public void start() {
-        hubLoop.execute(() -> hub.start(this::startAfresh));
+        hubLoop.execute(hub::start);
         lanes.forEach(lane -> lane.loop().execute(lane::start));
     }
 

@@ -133,7 +133,7 @@ class CommitsTest {
 
     @Test
     void aBookmarkDoesNotMakeTheGatewayBelieveInAGroup() {
-        process.say(new ToGateway.Bookmarks(List.of(new Bookmark(200, 7, 1))));
+        process.say(new ToGateway.Bookmarks(List.of(scene.catalog.sign(new Bookmark(200, 7, 1)))));
         scene.runMillis(100);
 
         process.say(new Submit(scene.attempt(scene.newId(0), yard, berth), List.of(0, 200)));

@@ -118,8 +118,8 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public void judge(Bookmark bookmark, Loop loop, Answer<Boolean> answer) {
-        answer.on(loop).accept(true);
+    public void judge(Bookmark bookmark, Loop loop, Answer<Bookmark> held) {
+        held.on(loop).accept(bookmark);
     }
 
     @Override

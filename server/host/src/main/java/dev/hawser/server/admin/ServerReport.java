@@ -30,6 +30,7 @@ public record ServerReport(
         boolean keepsTime,
         boolean lacksMajority,
         @Nullable String memoryShortage,
+        AwaitedWitnesses witnesses,
         Heap.Report heap,
         List<ReplicaReport> replicas,
         Placer.Report placement,

@@ -193,6 +193,12 @@ final class StatusDigest {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
             }
+            if (reply != null && reply.report().witnesses().count() > 0) {
+                AwaitedWitnesses witnesses = reply.report().witnesses();
+                problems.add(("server %d has started, and elects no leader until %d of servers %s have said whether its volume"
+                                + " was rolled back. Start them, or if they are gone for good and a group is down, run 'hawser recover'")
+                        .formatted(server.id(), witnesses.count(), witnesses.stores()));
+            }
             if (reply != null && reply.report().memoryShortage() != null) {
                 problems.add(reply.report().memoryShortage());
             }

@@ -137,16 +137,9 @@ final class SurveyedGroup {
         if (leader != 0) {
             return Optional.empty();
         }
-        List<Integer> incomplete = entry.holders().stream()
-                .filter(server -> byServer.containsKey(server)
-                        && byServer.get(server).status().incomplete())
-                .toList();
-        if (incomplete.size() > entry.wanted().size() / 2) {
-            return Optional.of(
-                    ("group %d stays stopped, because servers %s have dropped damaged data or run on copied folders or old disks, and so confirmed"
-                                    + " commits may be lost. Go on from the most complete logs with 'hawser recover'."
-                                    + " See 'When most replicas are damaged' in docs/operations.md")
-                            .formatted(entry.number(), incomplete));
+        Optional<String> loss = lossThatStopsIt();
+        if (loss.isPresent()) {
+            return loss;
         }
         if (!entry.led()) {
             return Optional.of("group %d has not started yet. Its first start may need all of servers %s"
@@ -160,6 +153,46 @@ final class SurveyedGroup {
                 ? "group 0 (the directory) has no majority, so shares cannot be created or listed"
                 : "group %d has no majority, so its shares are unavailable".formatted(entry.number());
         return Optional.of(effect + ". " + remedy());
+    }
+
+    /**
+     * An incomplete replica catches up only from a leader, and no election counts it. One without it takes a majority that has run on. A
+     * voter that does not answer may have done so.
+     */
+    private Optional<String> lossThatStopsIt() {
+        List<Integer> voters = running().stream()
+                .map(server -> Objects.requireNonNull(byServer.get(server)))
+                .filter(replica -> replica.status().loss() == null)
+                .max(Comparator.comparing(ReplicaReport::last))
+                .map(best -> best.status().electors())
+                .orElse(entry.holders());
+        List<Integer> incomplete = incompleteAmong(voters);
+        long mayHaveRunOn = voters.stream()
+                .filter(server -> roleOf(server) == Role.FOLLOWER || !replies.containsKey(server))
+                .count();
+        if (incomplete.isEmpty() || mayHaveRunOn > voters.size() / 2) {
+            return Optional.empty();
+        }
+        String cause = byServer.values().stream()
+                .map(replica -> replica.status().loss())
+                .filter(Objects::nonNull)
+                .map(ReplicaStatus.Loss::witness)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map("it lacks commits that %s has seen, so most of its volumes were rolled back. Stop"::formatted)
+                .orElse(("servers %s have empty, damaged, copied or rolled-back data folders, which no election counts. If they"
+                                + " were started on the wrong folders, start them on the right ones. Otherwise stop")
+                        .formatted(incomplete));
+        return Optional.of(
+                "group %d stays stopped, because %s all servers and run 'hawser recover' on every data folder that survives. It says whether anything is lost: see 'Recovery' in docs/operations.md"
+                        .formatted(entry.number(), cause));
+    }
+
+    private List<Integer> incompleteAmong(List<Integer> servers) {
+        return servers.stream()
+                .filter(server -> byServer.containsKey(server)
+                        && byServer.get(server).status().loss() != null)
+                .toList();
     }
 
     /** It goes by the voters in the best log that may vote. During a move, those are not the wanted ones. */
@@ -179,11 +212,14 @@ final class SurveyedGroup {
                 .filter(server -> !running.contains(server))
                 .toList();
 
+        List<Integer> incomplete = incompleteAmong(entry.wanted());
         if (missing.isEmpty()) {
             return "All its replicas are up, and recover by themselves once they hear each other"
-                    + (entry.number() == Directory.GROUP ? "" : " and group 0 has a leader")
-                    + ". If that does not happen"
-                    + " because most have lost their data, run 'hawser recover'";
+                    + (entry.number() == Directory.GROUP ? "" : " and group 0 has a leader");
+        } else if (!incomplete.isEmpty()) {
+            return ("Servers %s lack data, and may not vote. If servers %s are only cut off or paused, mend that. If they have"
+                            + " stopped, start servers %s on their own data folders too, or run 'hawser recover'")
+                    .formatted(incomplete, missing, incomplete);
         } else if (isMajorityRunning()) {
             return "Replicas that have restarted may not vote until they have heard from all the others: start servers "
                     + missing + ". If those are gone for good, run 'hawser recover'";

@@ -232,6 +232,14 @@ public final class LocalReplicas {
         return group.isMoving() && !heldAtStart && (replica == null || !replica.hasVoted());
     }
 
+    /** Stops group 0 for good, as it lacks a version that this witness has seen. */
+    public void stopDirectory(String witness) {
+        LocalReplica replica = running.get(Directory.GROUP);
+        if (replica != null) {
+            replica.tell(supervisor -> supervisor.stopFork(witness));
+        }
+    }
+
     /** Asks each replica for a report, which completes on its loop. */
     public List<CompletableFuture<ReplicaReport>> reports() {
         // One that is being discarded would pass for one that has stopped and needs an operator.

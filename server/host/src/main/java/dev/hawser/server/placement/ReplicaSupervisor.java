@@ -105,6 +105,10 @@ final class ReplicaSupervisor {
         });
     }
 
+    void stopFork(String witness) {
+        replica.stopFork(witness);
+    }
+
     /** Gives up leadership now, and whenever it comes back. */
     void beginStopping() {
         stopping = true;

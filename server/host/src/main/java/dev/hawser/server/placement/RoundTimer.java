@@ -58,8 +58,8 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
-            public void stopFork() {
-                replica.stopFork();
+            public void stopFork(String witness) {
+                replica.stopFork(witness);
             }
 
             @Override

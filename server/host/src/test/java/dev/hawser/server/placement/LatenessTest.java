@@ -36,7 +36,7 @@ class LatenessTest {
                 List.of(),
                 List.of(1, 2, 3),
                 List.of(),
-                false,
+                null,
                 false));
     }
 }

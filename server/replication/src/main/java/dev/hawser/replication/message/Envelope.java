@@ -11,9 +11,8 @@ import java.util.List;
  * A message with what its sender was when it made it.
  *
  * @param incarnation a random number that the replica drew when it started
- * @param incomplete whether it knows that it lacks data, because it dropped damaged data or started with an empty disk
  */
-public record Envelope(int term, long incarnation, Credential credential, boolean incomplete, Message message) {
+public record Envelope(int term, long incarnation, Credential credential, Message message) {
     private static final int MAX_TERM = 1 << 30;
 
     private enum Kind {
@@ -50,7 +49,6 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
     public byte[] encode() {
         var out = new ByteWriter(64 + bulkBytes());
         credential.write(out.writeVarint(term).writeLong(incarnation));
-        out.writeBoolean(incomplete);
         if (message instanceof Message.Append append) {
             append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
             Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
@@ -79,8 +77,8 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             out.writeEnum(Kind.READMIT).writeLong(readmit.incarnation()).writeVarint(readmit.index());
         } else if (message instanceof Message.Replaced replaced) {
             out.writeEnum(Kind.REPLACED).writeLong(replaced.incarnation());
-        } else if (message instanceof Message.Forked) {
-            out.writeEnum(Kind.FORKED);
+        } else if (message instanceof Message.Forked forked) {
+            out.writeEnum(Kind.FORKED).writeString(forked.witness());
         } else if (message instanceof Message.Abstention abstention) {
             out.writeEnum(Kind.ABSTENTION).writeLong(abstention.round());
         } else if (message instanceof Message.Compare compare) {
@@ -131,7 +129,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
     public static Envelope decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int term = readTerm(in);
-        var envelope = new Envelope(term, in.readLong(), Credential.read(in), in.readBoolean(), readMessage(in, term));
+        var envelope = new Envelope(term, in.readLong(), Credential.read(in),  readMessage(in, term));
         in.expectEnd();
         return envelope;
     }
@@ -149,7 +147,7 @@ public record Envelope(int term, long incarnation, Credential credential, boolea
             case TAKE_OVER -> new Message.TakeOver(Position.read(in));
             case READMIT -> new Message.Readmit(in.readLong(), Position.readIndex(in));
             case REPLACED -> new Message.Replaced(in.readLong());
-            case FORKED -> new Message.Forked();
+            case FORKED -> new Message.Forked(in.readString());
             case ABSTENTION -> new Message.Abstention(in.readLong());
             case COMPARE -> new Message.Compare(Position.read(in));
             case COMPARED -> new Message.Compared(Position.read(in), in.readBoolean());

@@ -57,7 +57,7 @@ public sealed interface Message {
     record Replaced(long incarnation) implements Message {}
 
     /** Says that the group was found to lack confirmed commits, so that it must stop. */
-    record Forked() implements Message {}
+    record Forked(String witness) implements Message {}
 
     /** Asks, for a replica that has left, whether the group still has the last entry that it knows to be committed. */
     record Compare(Position committed) implements Message {}

@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
@@ -122,9 +123,8 @@ final class Context {
         log.markIncomplete(() -> post(step));
     }
 
-    /** Tells whether an operator should hear that this replica is incomplete. Every newcomer starts empty. */
-    boolean hasDroppedData() {
-        return log.isIncomplete() && !startedEmpty;
+    ReplicaStatus.@Nullable Loss loss() {
+        return log.isIncomplete() ? new ReplicaStatus.Loss(startedEmpty, fork == null ? null : fork.witness()) : null;
     }
 
     /** Lets the replica vote, now that it holds all that it may have lost. The caller repeats it until it is admitted. */
@@ -238,14 +238,13 @@ final class Context {
         int term = log.state().term();
         long run = incarnation;
         Credential shown = credential;
-        boolean incomplete = log.isIncomplete();
         var mailbox = new Mailbox(to, Mailbox.Kind.RAFT, group);
         Mesh wayRound = goesRound() ? mesh.wayRoundTo(to) : null;
         Mesh way = wayRound == null ? mesh : wayRound;
         return message -> {
-            byte[] bytes = new Envelope(term, run, shown, incomplete, message).encode();
+            byte[] bytes = new Envelope(term, run, shown, message).encode();
             if (wayRound != null) {
-                bytes = new Envelope(term, run, shown, incomplete, new Message.Relayed(self, bytes)).encode();
+                bytes = new Envelope(term, run, shown, new Message.Relayed(self, bytes)).encode();
             }
             // Only appends are wasted if they come out of order.
             if (message instanceof Message.Append) {

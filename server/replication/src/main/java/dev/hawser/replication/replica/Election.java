@@ -35,18 +35,16 @@ final class Election {
     private int lostInARow;
     private int votesBeingSynced;
     private boolean hasReportedLoss;
-    private boolean hasReportedWait;
 
     Election(Context context, Raft raft) {
         this.context = context;
         this.raft = raft;
     }
 
+    /** An incomplete replica may have been the only one to hold a commit beside one whose disk is old, and nothing would show that. */
     private boolean mayBack(Position last) {
-        if (context.fork() != null) {
-            return false;
-        }
-        return !context.isRejoining() || (context.knowsFloor() && !last.isBefore(context.floor()));
+        return !context.isRejoining()
+                || (context.fork() == null && !context.log.isIncomplete() && context.knowsFloor() && !last.isBefore(context.floor()));
     }
 
     void heardFrom(int server, long incarnation) {
@@ -106,7 +104,7 @@ final class Election {
     }
 
     void tick() {
-        reportWaitForDirectory();
+        reportLoss();
         if (raft.isLeader() || votesBeingSynced > 0 || context.listenedMicros() < deadlineMicros || !mayStand()) {
             return;
         }
@@ -199,7 +197,6 @@ final class Election {
         Map<Integer, Message.Vote> admitted = round.admit(voter, envelope, vote);
         prepareOpening(round.electors());
         admitted.forEach((from, granted) -> raft.onVote(from, round.ballot(), granted));
-        reportLoss(round);
     }
 
     /**
@@ -277,29 +274,14 @@ final class Election {
         });
     }
 
-    private void reportLoss(Ballots round) {
-        if (!round.tooManyIncomplete().isEmpty() && !hasReportedLoss) {
-            hasReportedLoss = true;
-            LOG.error(
-                    "Group {} stays stopped, because servers {} have dropped damaged data or have empty disks, and so"
-                            + " confirmed commits may be lost. Start every server that is down, and see 'When most"
-                            + " replicas are damaged' in docs/operations.md.",
-                    context.group,
-                    round.tooManyIncomplete());
-        }
-    }
-
-    /** Damage that has struck most replicas has usually stopped the directory too. Then no round is held that would show it. */
-    private void reportWaitForDirectory() {
-        if (!hasReportedWait
-                && !context.knowsFloor()
+    private void reportLoss() {
+        if (!hasReportedLoss
                 && context.log.isIncomplete()
                 && context.listenedMicros() > deadlineMicros + TIMEOUTS_BEFORE_REPORT * timeoutMicros()) {
-            hasReportedWait = true;
+            hasReportedLoss = true;
             LOG.error(
-                    "Group {} stays stopped, as far as this server can tell: it hears no leader of that group or of the"
-                            + " directory. This replica may lack data, and if most do, confirmed commits may be lost."
-                            + " Start every server that is down, and see 'hawser status'.",
+                    "Group {} stays stopped, as far as this server can tell: it hears no leader, and its replica may not"
+                            + " vote, as its disk is empty, damaged, copied or old. See 'hawser status'.",
                     context.group);
         }
     }

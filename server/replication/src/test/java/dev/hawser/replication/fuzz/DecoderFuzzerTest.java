@@ -57,7 +57,7 @@ class DecoderFuzzerTest {
                 new Message.Passed(-5),
                 new Message.Relayed(2, new byte[10]),
                 new Message.Spoiled(9))) {
-            var envelope = new Envelope(3, -7, Credential.admittedBy(POSITION), false, message);
+            var envelope = new Envelope(3, -7, Credential.admittedBy(POSITION), message);
             assertThat(Envelope.decode(envelope.encode()))
                     .usingRecursiveComparison()
                     .isEqualTo(envelope);

@@ -1,5 +1,6 @@
 package dev.hawser.replication.harness;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.replication.ReplicaStatus;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seeded run of random faults under load, followed by healing and a demand for progress. {@link History} checks
  * safety throughout. Disks are lost only within the promise: fewer than half of a group's voters at a time, until
- * they have rejoined.
+ * they have rejoined. A group that needs the vote of such a disk must stay stopped, until the lost one turns up at a healing.
  */
 public final class Storm {
     private static final int FAULTS = 40;
@@ -32,6 +33,7 @@ public final class Storm {
     private final Random random;
     private final int replicas;
     private final Map<Integer, MemoryDisk> backups = new TreeMap<>();
+    private final Map<Integer, MemoryDisk> lostDisks = new TreeMap<>();
     private final Set<Integer> forgetful = new TreeSet<>();
     private final Map<Integer, List<Integer>> wantedVoters = new TreeMap<>();
     private final boolean moves;
@@ -88,6 +90,10 @@ public final class Storm {
             cluster.network().leadToTwin(Set.of());
         }
         heal();
+        for (int second = 0; second < 3; second++) {
+            cluster.runMillis(1_000);
+            returnDisksThatAreNeeded();
+        }
         loaded = false;
         for (int group = 0; group < cluster.groups(); group++) {
             demandProgress(group);
@@ -146,7 +152,10 @@ public final class Storm {
             case 15 ->
                 cluster.nodes().stream().filter(any -> random.nextInt(4) > 0).forEach(Node::restart);
             case KINDS -> discardLeavers(group);
-            default -> heal();
+            default -> {
+                returnDisksThatAreNeeded();
+                heal();
+            }
         }
         cluster.nodes().stream()
                 .filter(any -> !any.isUp() && random.nextInt(3) == 0)
@@ -223,7 +232,9 @@ public final class Storm {
     /** Counts the server among those that lack data, if the promise allows one more. Either of two twins always may. */
     private boolean mayForget(Node node) {
         forgetful.removeIf(server -> hasRejoined(cluster.node(server)) && (twin == null || twin.id() != server));
-        forgetful.remove(node.id());
+        if (!forgetful.remove(node.id()) || (node.isUp() && lacksNothing(node))) {
+            lostDisks.put(node.id(), node.disk().copy());
+        }
         return forgetful.size() < replicas / 2 && forgetful.add(node.id());
     }
 
@@ -252,12 +263,7 @@ public final class Storm {
     }
 
     private boolean hasRejoined(Node node) {
-        for (int group = 0; group < cluster.groups(); group++) {
-            if (!node.isUp() || node.replica(group).status().role() == ReplicaStatus.Role.REJOINING) {
-                return false;
-            }
-        }
-        return true;
+        return IntStream.range(0, cluster.groups()).allMatch(group -> counts(node, group));
     }
 
     private void heal() {
@@ -269,6 +275,35 @@ public final class Storm {
                 node.start();
             }
         }
+    }
+
+    private void returnDisksThatAreNeeded() {
+        for (int server : forgetful) {
+            Node node = cluster.node(server);
+            if (node.isUp() && IntStream.range(0, cluster.groups()).anyMatch(group -> needsVoteOf(node, group))) {
+                node.restartUnawareWith(Objects.requireNonNull(lostDisks.get(server)).copy());
+            }
+        }
+    }
+
+    /** Tells whether some log has the incomplete replica among its voters, and too few of those have run on. */
+    private boolean needsVoteOf(Node node, int group) {
+        return node.replica(group).status().loss() != null
+                && cluster.nodes().stream()
+                        .filter(Node::isUp)
+                        .map(any -> any.replica(group).status().electors())
+                        .anyMatch(voters -> voters.contains(node.id())
+                                && voters.stream().filter(voter -> counts(cluster.node(voter), group)).count()
+                                        <= voters.size() / 2);
+    }
+
+    private boolean lacksNothing(Node node) {
+        return IntStream.range(0, cluster.groups())
+                .allMatch(group -> node.replica(group).status().loss() == null && node.ledger(group).count() > 0);
+    }
+
+    private static boolean counts(Node node, int group) {
+        return node.isUp() && node.replica(group).status().role() != ReplicaStatus.Role.REJOINING;
     }
 
     private void demandProgress(int group) {

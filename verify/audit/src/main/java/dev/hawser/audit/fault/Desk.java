@@ -1,5 +1,6 @@
 package dev.hawser.audit.fault;
 
+import dev.hawser.rig.Fleet;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.audit.client.Endpoint;
@@ -45,6 +46,10 @@ final class Desk {
         expect(
                 "settling after " + command,
                 () -> inspect().filter(ClusterStatus::settled).isPresent());
+    }
+
+    void mendLostDisks(Fleet fleet) {
+        fleet.mendLostDisks(operator, patience);
     }
 
     boolean expect(String what, BooleanSupplier isDone) {

@@ -92,7 +92,7 @@ public final class ServerFaults {
             case SHATTER -> fault(name, () -> shatter(name));
             case LOSE_MAJORITY -> fault(name, () -> loseMajority(name));
             case STRAND -> fault(name, () -> strand(name));
-            case EMPTY_DISK -> fault(name, () -> forget(name, ServerProcess::wipe));
+            case EMPTY_DISK -> fault(name, () -> forget(name, fleet::wipe));
             case OLD_DISK -> fault(name, () -> forgetSinceNow(name));
             case POWER_CUT -> fault(name, () -> Fleet.killAtOnce(servers));
             case POWER_CUT_AND_OLD_DISK -> fault(name, () -> cutPowerAndRollBack(name));
@@ -261,6 +261,7 @@ public final class ServerFaults {
         heals.forEach(Runnable::run);
         heals.clear();
         fleet.revive();
+        desk.mendLostDisks(fleet);
         return desk.expect("all ready after " + after, () -> servers.stream().allMatch(ServerProcess::isReady));
     }
 

@@ -110,11 +110,11 @@ public final class Disaster {
                 sealed.add(server);
             }
             if (!isAtOnce) {
-                nemesis.heal();
+                nemesis.healAllButDisks();
                 timeline.runFor(dice.between(0, 400_000));
             }
         }
-        nemesis.heal();
+        nemesis.healAllButDisks();
         timeline.runFor(dice.scaled(Micros.ofMillis(100), Micros.ofSeconds(2)));
         if (mover != null) {
             mover.stop();

@@ -1,5 +1,11 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.kernel.wire.Problem;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.TransactionId;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.values.CollectionKey;
@@ -25,18 +31,30 @@ public final class Forgery implements Link.Listener {
     private final List<String> shares;
     private final CompletableFuture<Forgery> opened;
     private final CompletableFuture<Message> verdict = new CompletableFuture<>();
+    private final Map<Integer, SignedBookmark> told = new TreeMap<>();
+    private @Nullable Problem dismissal;
     private List<Integer> shareIds = List.of();
 
     /** Completes the future once the shares are open. */
-    Forgery(Dialer dialer, String gateway, List<String> shares, CompletableFuture<Forgery> opened) {
+    Forgery(Dialer dialer, String gateway, List<String> shares, List<SignedBookmark> seen, CompletableFuture<Forgery> opened) {
         this.shares = shares;
         this.opened = opened;
         link = dialer.dial(gateway, this);
-        link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).encode());
+        link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).with(seen).encode());
+    }
+
+    /** Returns the last bookmark that the gateway has given it for the group. */
+    public SignedBookmark bookmarkIn(int group) {
+        return Objects.requireNonNull(told.get(group));
+    }
+
+    /** Returns why the gateway has ended the session, if it has. */
+    public @Nullable Problem dismissal() {
+        return dismissal;
     }
 
     /** Claims to have seen so much of a group's history. */
-    public void claim(Bookmark bookmark) {
+    public void claim(SignedBookmark bookmark) {
         link.send(new ToGateway.Bookmarks(List.of(bookmark)).encode());
     }
 
@@ -68,6 +86,10 @@ public final class Forgery implements Link.Listener {
         for (Message message : Wiretap.unpack(false, bytes)) {
             if (message instanceof ToProcess.Welcome) {
                 link.send(new ToGateway.Open(1, shares, false).encode());
+            } else if (message instanceof ToProcess.Bookmarks news) {
+                news.bookmarks().forEach(bookmark -> told.put(bookmark.group(), bookmark));
+            } else if (message instanceof ToProcess.Goodbye goodbye) {
+                dismissal = goodbye.problem();
             } else if (message instanceof ToProcess.Opened reply) {
                 shareIds = reply.shares();
                 opened.complete(this);

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.ClientSettings;
@@ -92,8 +93,15 @@ public final class SimulatedClient {
     /** Opens the shares in a session that does without the library and its rules for ids. */
     public CompletableFuture<Forgery> prepareForgery(List<String> shares) {
         var opened = new CompletableFuture<Forgery>();
-        application.execute(() -> new Forgery(applicationDialer, gateways.get(0), shares, opened));
+        application.execute(() -> new Forgery(applicationDialer, gateways.get(0), shares, List.of(), opened));
         return opened;
+    }
+
+    /** Begins such a session with a hello that brings the bookmark, and does not wait for its welcome. */
+    public CompletableFuture<Forgery> greetWith(SignedBookmark bookmark) {
+        return CompletableFuture.supplyAsync(
+                () -> new Forgery(applicationDialer, gateways.get(0), List.of(), List.of(bookmark), new CompletableFuture<>()),
+                application);
     }
 
     public void close(String share) {

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
@@ -88,6 +89,11 @@ public final class Wiretap {
             case LANE -> readParcel(parcel, ToLane::read);
             case RAFT, SERVER -> List.of();
         };
+    }
+
+    /** Returns the messages in a parcel for a server as a whole, and none for any other. */
+    public static List<Message> unpackForServer(Mailbox to, byte[] parcel) {
+        return to.kind() == Mailbox.Kind.SERVER ? readParcel(parcel, ToServer::read) : List.of();
     }
 
     /** Returns the messages in what was sent on a link. */

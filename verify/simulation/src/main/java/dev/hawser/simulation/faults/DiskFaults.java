@@ -1,5 +1,10 @@
 package dev.hawser.simulation.faults;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import java.util.Objects;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
@@ -16,8 +21,14 @@ import java.util.function.Consumer;
 /**
  * Disks that fail, and disks that lie about the past. A disk that has lost confirmed data counts as damaged until its
  * server has caught up, and at most a minority is damaged at once: more than that, no system could survive.
+ *
+ * <p>A group stays stopped if it needs the vote of such a disk. Once the status says so, the server's earlier disk turns up again, so that
+ * the run goes on with the same cluster.
  */
 final class DiskFaults {
+    private static final long WATCH_MICROS = Micros.ofSeconds(2);
+    private static final long MENDING_MICROS = Micros.ofSeconds(30);
+
     private final SimulatedCluster cluster;
     private final Ambush ambush;
     private final Dice dice;
@@ -25,6 +36,8 @@ final class DiskFaults {
     private final Set<SimulatedServer> damaged = new LinkedHashSet<>();
     private final List<SimulatedServer> awaitingRestart = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
+    private final Map<Integer, Deque<SimulatedDisk>> lostDisks = new HashMap<>();
+    private boolean stopped;
 
     DiskFaults(SimulatedCluster cluster, Ambush ambush, Dice dice, BooleanSupplier replicasMayMove) {
         this.cluster = cluster;
@@ -32,6 +45,7 @@ final class DiskFaults {
         this.dice = dice;
         this.replicasMayMove = replicasMayMove;
         cluster.stores().forEach(this::keepCopy);
+        watchStatus();
     }
 
     List<Fault> all() {
@@ -47,7 +61,10 @@ final class DiskFaults {
             keepCopy(server);
             return Fault.NOTHING;
         }
-        damaged.add(server);
+        if (damaged.add(server)) {
+            lostDisks.put(server.id(), new ArrayDeque<>());
+        }
+        Objects.requireNonNull(lostDisks.get(server.id())).addFirst(server.disk().copy());
         awaitingRestart.add(server);
         harm.accept(server);
         return () -> {
@@ -55,6 +72,46 @@ final class DiskFaults {
             server.kill();
             server.start();
         };
+    }
+
+    /** Waits, once all faults are undone, until the damaged servers have caught up. */
+    void awaitMending() {
+        cluster.timeline().runUntil(() -> damaged.stream().allMatch(SimulatedServer::isReady), MENDING_MICROS);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void watchStatus() {
+        cluster.timeline().after(WATCH_MICROS, () -> {
+            if (stopped) {
+                return;
+            }
+            if (!damaged.stream().allMatch(SimulatedServer::isReady)) {
+                cluster.askStatus(dice.pick(cluster.gateways()), this::returnDisksIfNeeded);
+            }
+            watchStatus();
+        });
+    }
+
+    private void returnDisksIfNeeded(ClusterStatus status) {
+        if (stopped || status.problems().stream().noneMatch(problem -> problem.contains("stays stopped"))) {
+            return;
+        }
+        for (SimulatedServer server : damaged) {
+            if (server.isUp() && !server.isReady()) {
+                note(server + "'s lost disk has turned up, as " + status.problems());
+                // It may have lost several in a row, which are tried in turn.
+                Deque<SimulatedDisk> lost = Objects.requireNonNull(lostDisks.get(server.id()));
+                SimulatedDisk found = lost.getFirst().copy();
+                lost.addLast(lost.removeFirst());
+                // The server may have written more to another disk, and its witnesses would hold that against this one.
+                found.remove("witness");
+                server.swapDisk(found);
+                server.start();
+            }
+        }
     }
 
     private void wipe(SimulatedServer server) {

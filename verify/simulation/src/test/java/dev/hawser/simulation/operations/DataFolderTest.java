@@ -92,7 +92,7 @@ class DataFolderTest {
 
         assertThat(site.status().problems())
                 .hasSize(7)
-                .allMatch(problem -> problem.contains("copied folders") && problem.contains("hawser recover"));
+                .allMatch(problem -> problem.contains("copied") && problem.contains("hawser recover"));
     }
 
     @Test
@@ -194,7 +194,8 @@ class DataFolderTest {
         site.runFor(30);
 
         assertThat(site.status().groups()).allMatch(group -> group.leader() == 0);
-        assertThat(site.status().problems()).anyMatch(problem -> problem.contains("start servers [1]"));
+        assertThat(site.status().problems())
+                .anyMatch(problem -> problem.contains("stays stopped, because servers [2] have empty"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.operations;
 
+import dev.hawser.simulation.world.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,14 +130,26 @@ class DirectoryTest {
     }
 
     @Test
-    void anEmptyStandInLetsTheGroupsStart() {
+    void anEmptyStandInDoesNotLetTheGroupsStartAndStatusSaysWhatDoes() {
         var site = Site.ofThree();
         site.create(1, "yard");
         site.crash(1, 2, 3);
+        SimulatedDisk own = site.disk(1);
         site.wipe(1);
 
         List.of(1, 2, 3).forEach(site::start);
+        site.runFor(30);
 
+        assertThat(site.status().groups()).allMatch(group -> group.leader() == 0);
+        assertThat(site.status().problems())
+                .hasSize(7)
+                .allMatch(problem -> problem.contains("stays stopped, because servers [1] have empty")
+                        && problem.contains("start them on the right ones")
+                        && problem.contains("run 'hawser recover'"));
+
+        site.crash(1);
+        site.putDisk(1, own);
+        site.start(1);
         assertThat(site.settle().problems()).isEmpty();
         assertThat(site.list(1)).containsExactly("yard");
     }
@@ -181,6 +194,7 @@ class DirectoryTest {
 
         // Of the voters 2, 4 and 5, only server 2 loses its disk. The only directory around is from before the moves.
         site.crash(2, 3, 4, 5);
+        SimulatedDisk own = site.disk(2);
         site.wipe(2);
         site.wipe(3);
         List.of(1, 2, 3).forEach(site::start);
@@ -189,6 +203,12 @@ class DirectoryTest {
 
         site.start(4);
         site.start(5);
+        site.runFor(10);
+        assertThat(site.status().groups()).allMatch(group -> group.leader() == 0);
+
+        site.crash(2);
+        site.putDisk(2, own);
+        site.start(2);
         assertThat(site.settle().problems()).isEmpty();
         assertThat(site.list(3)).containsExactly("yard");
     }

@@ -9,7 +9,7 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** One store has caught up from an old disk when a second gets one, so there is never more than a minority of them. */
+/** A store has just caught up from an old disk when the power fails. To call it old again would stop the cold start. */
 class DisksLostInTurnTest {
     private final Scenario story = new Scenario(3, 3, 1);
     private final List<SimulatedServer> stores = story.cluster.stores();
@@ -19,7 +19,6 @@ class DisksLostInTurnTest {
         SimulatedClient office = story.connect();
         story.passMillis(2_000);
         SimulatedDisk first = stores.get(0).disk().copyOfFiles();
-        SimulatedDisk second = stores.get(1).disk().copyOfFiles();
         for (int i = 0; i < 100; i++) {
             story.await(office.hawser()
                     .runAsync(tx -> office.share("share0").counter("n").add(tx, 1)));
@@ -27,16 +26,16 @@ class DisksLostInTurnTest {
         }
 
         // It starts alone, and so notes its loss at a time long before the others last heard of it.
-        story.cluster.servers().forEach(SimulatedServer::cutPower);
-        stores.get(0).swapDisk(first);
-        stores.get(0).start();
+        SimulatedServer store = stores.get(0);
+        Runnable reconnect = story.cluster.network().partition(store.host()::equals, host -> !host.equals(store.host()));
+        store.swapDisk(first);
+        store.start();
         story.passMillis(150);
-        stores.get(1).start();
-        stores.get(2).start();
-        story.gateway().start();
-        story.passMillis(700);
+        // The gateway keeps what it has saved of the first disk.
+        story.gateway().cutPower();
+        reconnect.run();
+        story.cluster.await(store::isReady, Micros.ofSeconds(5), () -> "the store catches up");
         story.cluster.servers().forEach(SimulatedServer::cutPower);
-        stores.get(1).swapDisk(second);
         story.cluster.servers().forEach(SimulatedServer::start);
 
         assertThat(story.cluster

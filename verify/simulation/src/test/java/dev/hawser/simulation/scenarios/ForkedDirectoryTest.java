@@ -55,7 +55,7 @@ class ForkedDirectoryTest {
         SimulatedServer gateway = cluster.gateways().get(0);
         SimulatedServer other = addServer(false);
         List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(gateway, "public", "notice");
+        put(gateway, "public", "notice").process().kill();
         cluster.servers().forEach(SimulatedServer::cutPower);
         putBack(List.of(1, 2, 3, other.id()), copies);
         put(other, "payroll", "salary");
@@ -84,7 +84,9 @@ class ForkedDirectoryTest {
         SimulatedServer gateway = cluster.gateways().get(0);
         SimulatedServer other = addServer(false);
         List<SimulatedDisk> copies = copyDisks(cluster.servers());
-        put(other, "public", "notice");
+        put(other, "public", "notice").process().kill();
+        // The gateway would stop the data group, and the story is about the directory.
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.AskKept);
         cluster.meshes()
                 .tap((from, to, parcel) ->
                         to.kind() != Mailbox.Kind.SERVER || (from == gateway.id()) == (to.server() == gateway.id()));
@@ -115,7 +117,9 @@ class ForkedDirectoryTest {
         old.process().resume();
         passSeconds(5);
 
-        assertThat(old.hawser().state()).isEqualTo(ConnectionState.CLOSED);
+        assertThat(map(old, "public").entries(old.hawser().snapshot())).containsOnlyKeys("notice");
+        assertThat(old.hawser().state()).isEqualTo(ConnectionState.DISCONNECTED);
+        assertThat(status(gateway).problems()).anyMatch(problem -> problem.startsWith("group 0 stays stopped"));
     }
 
     /** The directory remembers 1,024 eras, so it can no longer tell that the gateway and its process are of a history that it has lost. */
@@ -147,7 +151,8 @@ class ForkedDirectoryTest {
 
         assertThat(gateway.catalog().share("public")).isNull();
         assertThat(gateway.catalog().share("payroll")).isNotNull();
-        assertThat(old.hawser().state()).isNotEqualTo(ConnectionState.CONNECTED);
+        assertThat(map(old, "public").entries(old.hawser().snapshot())).containsOnlyKeys("notice");
+        assertThat(old.hawser().state()).isEqualTo(ConnectionState.DISCONNECTED);
         assertThat(await(old.hawser().runAsync(tx -> map(old, "public").put(tx, "late", "value"))))
                 .isInstanceOf(Outcome.Refused.class);
     }

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.ConnectionState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -39,6 +40,11 @@ class HalfOfTheStoresTest {
 
         heal.run();
         story.cluster.awaitReady();
+        // The first half has had no leader for lack of witnesses, so its gateways have turned the process away.
+        story.cluster.await(
+                () -> onFirst.hawser().state() == ConnectionState.CONNECTED,
+                Micros.ofSeconds(5),
+                () -> "the process reconnects");
         long earlier = commit(onSecond, "share1").time();
         assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
     }

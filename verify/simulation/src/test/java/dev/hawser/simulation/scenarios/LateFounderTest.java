@@ -28,9 +28,8 @@ class LateFounderTest {
         story.passMillis(10_000);
         assertThat(operator.status().groups().get(2).leader()).isPositive();
 
-        story.cluster.server(2).swapDisk(new SimulatedDisk(new Dice(2)));
-        story.cluster.server(2).start();
-        story.cluster.server(3).start();
+        story.cluster.stores().forEach(SimulatedServer::cutPower);
+        story.cluster.stores().forEach(SimulatedServer::start);
         story.passMillis(10_000);
 
         assertThat(operator.status().groups()).allMatch(group -> group.leader() != 0);
@@ -42,9 +41,8 @@ class LateFounderTest {
         var operator = new Operator(story);
         startAGroupWithoutServer3(story, operator);
 
-        story.cluster.server(2).swapDisk(new SimulatedDisk(new Dice(2)));
-        story.cluster.server(2).start();
-        story.cluster.server(3).start();
+        story.cluster.stores().forEach(SimulatedServer::cutPower);
+        story.cluster.stores().forEach(SimulatedServer::start);
         story.passMillis(10_000);
 
         assertThat(operator.status().groups()).allMatch(group -> group.leader() != 0);
@@ -55,15 +53,13 @@ class LateFounderTest {
         var story = new Scenario(3, 3, 1);
         var operator = new Operator(story);
         startAGroupWithoutServer3(story, operator);
-        story.cluster.server(2).cutPower();
         story.cluster.server(3).swapDisk(new SimulatedDisk(new Dice(3)));
-        story.cluster.server(2).start();
         Runnable mend =
                 story.cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.RAFT || to.number() != 2);
         story.cluster.server(3).start();
         story.passMillis(5_000);
 
-        story.cluster.server(2).swapDisk(new SimulatedDisk(new Dice(2)));
+        story.cluster.server(2).cutPower();
         story.cluster.server(2).start();
         story.passMillis(5_000);
         mend.run();

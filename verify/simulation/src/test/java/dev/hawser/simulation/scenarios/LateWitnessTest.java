@@ -75,25 +75,46 @@ class LateWitnessTest {
     }
 
     @Test
-    void itDoesSoIfOnlyOneVolumeIsOldBesideAnEmptyDiskAndAnAbsentee() {
+    void oneOldVolumeBesideAnEmptyDiskAndAnAbsenteeNeedsNoWitness() {
         cluster.server(3).cutPower();
         passSeconds(3);
         List<SimulatedDisk> old = copyDisks();
-        loseACommitTo(List.of(old.get(0), new SimulatedDisk(dice.fork()), old.get(2), old.get(3)));
+        put("lost");
 
-        assertTheWitnessStopsTheFork();
+        putBack(List.of(old.get(0), new SimulatedDisk(dice.fork()), old.get(2), old.get(3)));
+
+        assertHasStopped();
     }
 
+    /** This is the edge of the fault model: no byte anywhere shows that the commit was made. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/old-copies-start-a-stopped-group.md", withExceptions = AssertionError.class)
-    void itDoesSoThoughThePowerFailsBeforeTheWitnessHasSavedAnything() {
+    void aServerThatLosesPowerBeforeItHasSavedAnythingIsNoWitness() {
         passSeconds(2);
         List<SimulatedDisk> old = copyDisks();
         put("lost");
         witness().cutPower();
         putBackAndCommit(old);
 
-        assertTheWitnessStopsTheFork();
+        witness().start();
+        passSeconds(5);
+
+        assertThat(keys()).containsOnly("early", "forked");
+    }
+
+    @Test
+    void butTheProcessThatMadeTheCommitIsOne() {
+        passSeconds(2);
+        List<SimulatedDisk> old = copyDisks();
+        SimulatedClient planner = connect();
+        await(planner.hawser().runAsync(tx -> slots(planner).put(tx, "lost", "box")));
+        planner.process().pause(Micros.ofSeconds(600));
+        witness().cutPower();
+        putBackAndCommit(old);
+
+        planner.process().resume();
+        passSeconds(5);
+
+        assertHasStopped();
     }
 
     @Test
@@ -103,16 +124,15 @@ class LateWitnessTest {
         passSeconds(2);
         cluster.servers().forEach(SimulatedServer::cutPower);
         cluster.server(1).swapDisk(old);
-        Runnable mend =
-                cluster.meshes().tap((from, to, parcel) -> to.kind() != Mailbox.Kind.SERVER || to.server() != 1);
-        cluster.servers().forEach(SimulatedServer::start);
+        cluster.stores().subList(1, 3).forEach(store -> store.disk().remove("witness"));
+        cluster.stores().forEach(SimulatedServer::start);
         passSeconds(5);
 
-        mend.run();
+        cluster.gateways().forEach(SimulatedServer::start);
         passSeconds(5);
 
         assertThat(keys()).containsOnly("early", "kept");
-        assertThat(status().problems()).isEmpty();
+        assertThat(cluster.status().problems()).isEmpty();
     }
 
     @Test
@@ -126,22 +146,12 @@ class LateWitnessTest {
         }
         // It is as if their first tick had never come.
         cluster.stores().forEach(SimulatedServer::cutPower);
-        cluster.stores().subList(0, 2).forEach(this::removeWitnessFile);
+        cluster.stores().subList(0, 2).forEach(store -> store.disk().remove("witness"));
 
         cluster.servers().forEach(SimulatedServer::start);
         passSeconds(5);
 
-        assertThat(status().problems()).isEmpty();
-    }
-
-    private void removeWitnessFile(SimulatedServer store) {
-        try {
-            Disk folder = store.disk().mount(new SimulatedProcess(cluster.timeline(), dice.fork(), "tool", 1));
-            folder.delete("witness");
-            folder.syncFolder();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        assertThat(cluster.status().problems()).isEmpty();
     }
 
     private void assertTheWitnessStopsTheFork() {
@@ -158,7 +168,7 @@ class LateWitnessTest {
     }
 
     private void assertHasStopped() {
-        ClusterStatus status = status();
+        ClusterStatus status = cluster.status();
         assertThat(status.groups().get(1).leader()).isZero();
         assertThat(status.problems()).anyMatch(problem -> problem.startsWith("group 1 stays stopped"));
     }
@@ -171,13 +181,17 @@ class LateWitnessTest {
 
     /** Every server but the witness is put back, and the group then confirms another commit. */
     private void putBackAndCommit(List<SimulatedDisk> old) {
+        putBack(old);
+        put("forked");
+    }
+
+    private void putBack(List<SimulatedDisk> old) {
         cluster.servers().forEach(SimulatedServer::cutPower);
         for (int i = 0; i < cluster.servers().size() - 1; i++) {
             cluster.servers().get(i).swapDisk(old.get(i));
             cluster.servers().get(i).start();
         }
         passSeconds(5);
-        put("forked");
     }
 
     private void restartStores() {
@@ -212,6 +226,8 @@ class LateWitnessTest {
         SimulatedClient process = connect();
         assertThat(await(process.hawser().runAsync(tx -> slots(process).put(tx, key, "box"))))
                 .isInstanceOf(Outcome.Committed.class);
+        // It would be a witness too.
+        process.process().kill();
     }
 
     private Set<String> keys() {
@@ -225,18 +241,6 @@ class LateWitnessTest {
 
     private static SharedMap<String, String> slots(SimulatedClient process) {
         return process.share("yard").map("slots", String.class);
-    }
-
-    private ClusterStatus status() {
-        return Json.read(admin("status"), ClusterStatus.class);
-    }
-
-    private String admin(String command) {
-        var result = new CompletableFuture<String>();
-        Answer<String> answer =
-                Answer.of(result::complete, problem -> result.completeExceptionally(new AssertionError(problem)));
-        gateway().catalog().admin(command, "{}", gateway().process().newLoop("operator", 10), answer);
-        return await(result);
     }
 
     private void passSeconds(int seconds) {

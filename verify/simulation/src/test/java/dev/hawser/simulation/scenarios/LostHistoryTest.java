@@ -1,5 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.hawser.server.gateway.lane.Bookmarks;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.directory.Catalog;
+import java.util.Objects;
+import dev.hawser.kernel.wire.SignedBookmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -34,53 +40,46 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Putting all disks back loses commits. Nothing that is lost may be shown, or built upon, afterwards. */
+/** Volumes are rolled back, which no store notices. Whoever has seen a lost commit stops its group, and builds nothing on it. */
 class LostHistoryTest {
     private static final List<String> YARD = List.of("yard");
 
-    private Dice dice = new Dice(1);
+    private final Dice dice = new Dice(1);
     private SimulatedCluster cluster = start(Shape.plain(3, 3, 2));
 
     @Test
-    void aGatewayThatRunsOnServesOnlyWhatSurvived() {
+    void aGatewayThatRunsOnStopsTheGroup() {
         SimulatedClient old = connectWithABox();
-        lose(() -> {
-            move(old, "A-2");
+        rollBackStores(() -> {
             for (int i = 0; i < 500; i++) {
                 move(old, "B-" + i);
             }
+            old.process().kill();
         });
 
-        SimulatedClient restarted = connect();
-
-        assertThat(entries(restarted)).containsOnlyKeys("A-1");
-        assertThat(move(restarted, "A-3")).isInstanceOf(Outcome.Committed.class);
-        assertThat(entries(connect())).containsOnlyKeys("A-3");
+        assertStaysStopped(1, "gateway 4");
     }
 
-    @Test
-    void aProcessThatRunsOnIsClosedAndCommitsNothingOnWhatWasLost() {
+    /** The lost commit lies so close to the last that survives that no time could tell it from a pledge. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aProcessThatRunsOnStopsTheGroupThoughEveryServerWasRolledBack(int commits) {
         SimulatedClient old = connectWithABox();
-        List<Snapshot> watched = new ArrayList<>();
-        old.hawser().watch(old.loop(), (snapshot, changes) -> watched.add(snapshot));
-        lose(() -> move(old, "A-2"));
+        rollBackAll(() -> IntStream.range(0, commits).forEach(i -> move(old, "B-" + i)));
 
         assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
-        assertThat(watched.get(watched.size() - 1).unavailableShares()).containsExactly("yard");
-
-        assertIsClosedAndShowsNothing(old);
-        assertThat(entries(connect())).containsOnlyKeys("A-1");
+        assertThat(entries(old)).containsOnlyKeys("B-" + (commits - 1));
+        old.process().kill();
+        assertStaysStopped(1, "a client of gateway 4");
     }
 
     @Test
-    void aProcessThatReturnsLateToRestartedGatewaysIsClosed() {
+    void aProcessThatReturnsLateStopsTheGroupAndCommitsNothing() {
         SimulatedClient old = connectWithABox();
-        lose(() -> {
+        rollBackAll(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
-            cluster.gateways().forEach(SimulatedServer::cutPower);
         });
-        cluster.gateways().forEach(SimulatedServer::start);
         SimulatedClient planner = connect();
         for (int i = 0; i < 300; i++) {
             move(planner, "C-" + i);
@@ -90,50 +89,111 @@ class LostHistoryTest {
         old.process().resume();
 
         assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
-        assertIsClosedAndShowsNothing(old);
+        assertThat(entries(old)).containsOnlyKeys("A-2");
+        assertThat(move(planner, "A-4")).isNotInstanceOf(Outcome.Committed.class);
         assertThat(entries(planner)).containsOnlyKeys("C-299");
+        assertStaysStopped(1, "a client of gateway 4");
+    }
+
+    /** Each loss of power comes a little later after the question, so one falls between the verdict and its flush. */
+    @Test
+    void theProofOutlastsALossOfPowerWhileTheGroupStops() {
+        SimulatedClient old = connectWithABox();
+        rollBackAll(() -> {
+            move(old, "A-2");
+            old.process().pause(Micros.ofSeconds(600));
+        });
+        List<Runnable> questions = Wiretap.keep(
+                cluster,
+                (to, message) ->
+                        message instanceof ToGroup.Judge judge && judge.asked().group() == 1);
+        old.process().resume();
+        for (int millis = 0; millis < 12; millis++) {
+            questions.clear();
+            cluster.timeline().runUntil(() -> !questions.isEmpty(), Micros.ofSeconds(5));
+            cluster.timeline().runFor(Micros.ofMillis(millis));
+            restartAll();
+        }
+        passSeconds(10);
+
+        old.process().kill();
+        assertStaysStopped(1, "");
     }
 
     @Test
-    void aProcessThatIsHoursAheadOfItsClusterIsClosed() {
+    void aProcessThatIsHoursAheadOfItsClusterStopsTheGroup() {
         SimulatedClient old = connectWithABox();
-        lose(() -> {
+        rollBackAll(() -> {
             cluster.jumpClock(cluster.stores().get(0).process(), Micros.ofSeconds(7_200));
             passSeconds(10);
             move(old, "A-2");
-            cluster.gateways().get(0).swapDisk(new SimulatedDisk(dice.fork()));
         });
-        cluster.gateways().forEach(SimulatedServer::start);
-        passSeconds(5);
-
-        assertIsClosedAndShowsNothing(old);
-    }
-
-    /** The lost commit lies so close to the last that survives that no time could tell it from a pledge. */
-    @Test
-    void theLossOfASingleMomentIsNoticed() {
-        SimulatedClient old = connectWithABox();
-        List<SimulatedDisk> copies = copyDisks();
-        move(old, "A-2");
-        putBack(copies);
 
         assertThat(move(old, "A-3")).isNotInstanceOf(Outcome.Committed.class);
-        assertThat(entries(connect())).containsOnlyKeys("A-1");
+        assertStaysStopped(1, "a client of gateway 4");
     }
 
+    @Test
+    void aProcessThatHasSeenALostShareStopsTheDirectory() {
+        SimulatedClient old = connectWithABox();
+        rollBackAll(() -> await(old.open(List.of("gate"))));
+
+        old.process().kill();
+        assertStaysStopped(0, "a client of gateway 4");
+    }
+
+    /** This is the edge of the fault model. */
     @Test
     void aProcessThatSawNothingOfTheLossCarriesOn() {
         SimulatedClient other = connectWithABox();
         SimulatedClient away = connect();
         Runnable mend = cluster.network().partition(away.name()::equals, SimulatedServer::isServer);
         passSeconds(12);
-        lose(() -> move(other, "A-2"));
+        rollBackAll(() -> {
+            move(other, "A-2");
+            other.process().kill();
+        });
 
         mend.run();
         passSeconds(10);
 
         assertThat(move(away, "A-3")).isInstanceOf(Outcome.Committed.class);
         assertThat(entries(away)).containsOnlyKeys("A-3");
+    }
+
+    private enum Forged {
+        FURTHER,
+        OF_ANOTHER_ERA,
+        OF_ANOTHER_GROUP,
+        OF_ANOTHER_CLUSTER_WITH_THE_SAME_SECRET,
+        OF_THE_DIRECTORY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForgedBookmarkEndsOnlyItsOwnSession(Forged kind) {
+        SimulatedClient honest = connectWithABox();
+        Forgery forgery = await(cluster.newClient(0).prepareForgery(YARD));
+        passSeconds(1);
+        SignedBookmark told = forgery.bookmarkIn(1);
+        var further = new Bookmark(1, told.era(), told.index() + 1_000_000);
+        Catalog catalog = cluster.gateways().get(0).catalog();
+        SignedBookmark forged =
+                switch (kind) {
+                    case FURTHER -> new SignedBookmark(further, told.signature());
+                    case OF_ANOTHER_ERA -> new SignedBookmark(new Bookmark(1, 7, further.index()), told.signature());
+                    case OF_ANOTHER_GROUP -> new SignedBookmark(new Bookmark(2, told.era(), told.index()), told.signature());
+                    case OF_ANOTHER_CLUSTER_WITH_THE_SAME_SECRET ->
+                        Objects.requireNonNull(catalog.secret()).sign(catalog.cluster() + 1, further);
+                    case OF_THE_DIRECTORY -> new SignedBookmark(new Bookmark(0, told.era(), told.index()), told.signature());
+                };
+
+        Forgery next = await(cluster.newClient(0).greetWith(forged));
+        passSeconds(3);
+
+        assertThat(next.dismissal()).isEqualTo(Bookmarks.FORGED);
+        assertThat(move(honest, "A-2")).isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.status().problems()).isEmpty();
     }
 
     @ParameterizedTest
@@ -156,7 +216,7 @@ class LostHistoryTest {
     @Test
     void aProcessBuildsNothingOnWhatWasLostOfAShareThatHasMovedSince() {
         SimulatedClient old = connectWithABox();
-        lose(() -> {
+        rollBackAll(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
         });
@@ -172,7 +232,7 @@ class LostHistoryTest {
     void aGatewayServesNothingThatWasLostOfAShareThatHasMovedSince() {
         SimulatedClient old = connectWithABox();
         SimulatedServer gateway = cluster.gateways().get(0);
-        lose(() -> {
+        rollBackStores(() -> {
             move(old, "A-2");
             old.process().pause(Micros.ofSeconds(600));
             gateway.process().pause(Micros.ofSeconds(600));
@@ -195,8 +255,9 @@ class LostHistoryTest {
                 .runAsync(tx -> IntStream.range(0, 300).forEach(i -> photos.put(tx, i, "x".repeat(1_000)))));
         SimulatedClient cab = cluster.connect(List.of());
         cluster.links().throttle(cab.name(), 32_000);
-        lose(() -> {
+        rollBackAll(() -> {
             move(office, "A-2");
+            office.process().kill();
             var unused = cab.open(YARD);
             passSeconds(5);
             cab.process().pause(Micros.ofSeconds(600));
@@ -210,9 +271,11 @@ class LostHistoryTest {
         cab.process().resume();
         passSeconds(15);
 
-        if (cab.hawser().state() != ConnectionState.CLOSED) {
+        if (hasMovedSince) {
             await(cab.open(YARD));
             assertThat(entries(cab)).containsOnlyKeys("A-1");
+        } else {
+            assertStaysStopped(1, "a client of gateway 4");
         }
     }
 
@@ -294,7 +357,7 @@ class LostHistoryTest {
         TransactionId id = bystander.hawser().newTransactionId();
         passSeconds(1);
 
-        forgery.claim(new Bookmark(1, 7, Long.MAX_VALUE));
+        forgery.claim(new SignedBookmark(new Bookmark(1, 7, Long.MAX_VALUE), 0));
         var unused = forgery.submit(id, "count");
         cluster.timeline().runFor(Micros.ofMillis(10));
 
@@ -303,54 +366,46 @@ class LostHistoryTest {
         assertThat(cluster.timeline().nowMicros() - startMicros).isLessThan(Micros.ofMillis(100));
     }
 
-    /** Processes keep moving one box, at any moment of the loss and of the recovery. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aBoxIsNeverInTwoSlots(long seed) {
-        dice = new Dice(seed);
-        Shape shape = Shape.plain(3, 3, 2);
-        cluster = start(dice.chance(0.5) ? shape : shape.withGatewaysOnStores());
-        List<SimulatedClient> processes = List.of(connectWithABox(), connect(), connect());
-        processes.forEach(process -> keepMoving(process, 0));
-        cluster.timeline().runFor(dice.scaled(1_000, 500_000));
-
-        lose(() -> {
-            cluster.timeline().runFor(dice.scaled(100, 500_000));
-            if (dice.chance(0.5)) {
-                cluster.gateways().get(0).process().pause(dice.scaled(100_000, 10_000_000));
-            }
-            processes.get(0).process().pause(dice.scaled(100_000, 10_000_000));
-        });
-        SimulatedClient witness = connect();
-        for (int second = 0; second < 12; second++) {
-            passSeconds(1);
-            assertThat(slots(witness).entries(witness.hawser().snapshot())).hasSize(1);
-        }
-
-        for (SimulatedClient process : processes) {
-            if (process.hawser().state() != ConnectionState.CLOSED) {
-                assertThat(slots(process).entries(process.hawser().snapshot())).hasSize(1);
-                assertThat(process.hawser().snapshot().age()).hasSeconds(0);
-            }
-        }
+    /** The gateway runs on, and is heard only after the elections. What it has saved as a witness never arrives. */
+    private void rollBackStores(Runnable work) {
+        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.AskKept);
+        putBack(cluster.stores(), work);
+        List<String> stores =
+                cluster.stores().stream().map(SimulatedServer::host).toList();
+        Runnable reconnect = cluster.network().partition(stores::contains, host -> !stores.contains(host));
+        cluster.stores().forEach(SimulatedServer::start);
+        passSeconds(3);
+        reconnect.run();
+        passSeconds(5);
     }
 
-    static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("loss.seeds", 8));
+    private void rollBackAll(Runnable work) {
+        putBack(cluster.servers(), work);
+        cluster.servers().forEach(SimulatedServer::start);
+        passSeconds(8);
     }
 
-    private void keepMoving(SimulatedClient process, int count) {
-        process.when(startMoving(process, process.name() + count), (outcome, failure) -> {
-            if (process.hawser().state() != ConnectionState.CLOSED) {
-                process.loop().schedule(20_000, () -> keepMoving(process, count + 1));
-            }
-        });
-    }
-
-    private void lose(Runnable work) {
-        List<SimulatedDisk> copies = copyDisks();
+    private static void putBack(List<SimulatedServer> servers, Runnable work) {
+        List<SimulatedDisk> copies =
+                servers.stream().map(server -> server.disk().copy()).toList();
         work.run();
-        putBack(copies);
+        for (int i = 0; i < copies.size(); i++) {
+            servers.get(i).swapDisk(copies.get(i));
+        }
+    }
+
+    private void restartAll() {
+        cluster.servers().forEach(SimulatedServer::cutPower);
+        cluster.servers().forEach(SimulatedServer::start);
+    }
+
+    private void assertStaysStopped(int group, String witness) {
+        String stopped = "group " + group + " stays stopped";
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.startsWith(stopped) && problem.contains(witness));
+        restartAll();
+        passSeconds(10);
+        assertThat(cluster.status().groups().get(group).leader()).isZero();
+        assertThat(cluster.status().problems()).anyMatch(problem -> problem.startsWith(stopped));
     }
 
     private String admin(SimulatedServer via, String command, Order order) {
@@ -362,26 +417,6 @@ class LostHistoryTest {
                         cluster.newClient(0).loop(),
                         Answer.of(result::complete, problem -> result.complete(problem.text())));
         return await(result);
-    }
-
-    private List<SimulatedDisk> copyDisks() {
-        return cluster.stores().stream().map(store -> store.disk().copy()).toList();
-    }
-
-    private void putBack(List<SimulatedDisk> copies) {
-        for (int i = 0; i < copies.size(); i++) {
-            cluster.stores().get(i).swapDisk(copies.get(i));
-        }
-        // Other servers would notice the old disks and stop the groups. So they are heard only after the elections,
-        // and their questions about what they have seen committed never arrive.
-        Wiretap.lose(cluster, (to, message) -> message instanceof ToGroup.AskKept);
-        List<String> stores =
-                cluster.stores().stream().map(SimulatedServer::host).toList();
-        Runnable reconnect = cluster.network().partition(stores::contains, host -> !stores.contains(host));
-        cluster.stores().forEach(SimulatedServer::start);
-        passSeconds(3);
-        reconnect.run();
-        passSeconds(5);
     }
 
     private SimulatedCluster start(Shape shape) {
@@ -417,11 +452,6 @@ class LostHistoryTest {
 
     private static SharedMap<String, String> slots(SimulatedClient process) {
         return process.share("yard").map("slots", String.class);
-    }
-
-    private static void assertIsClosedAndShowsNothing(SimulatedClient process) {
-        assertThat(process.hawser().state()).isEqualTo(ConnectionState.CLOSED);
-        assertThat(process.hawser().snapshot().unavailableShares()).containsExactly("yard");
     }
 
     private void passSeconds(int seconds) {

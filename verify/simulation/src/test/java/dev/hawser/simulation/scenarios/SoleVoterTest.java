@@ -44,21 +44,20 @@ class SoleVoterTest {
             assertThat(problems()).anyMatch(problem -> problem.contains("stays stopped"));
         }
         assertThat(add()).isInstanceOf(Outcome.Refused.class);
-
-        assertThat(problems()).anyMatch(problem -> problem.contains("hawser recover"));
     }
 
     @Test
-    void itStopsAtItsFirstContactWithAServerThatKnowsBetter() {
+    void itServesNothingBeforeItsFirstContactWithAServerThatKnowsBetter() {
         Runnable reconnect =
                 story.cluster.network().partition(store.host()::equals, host -> !host.equals(store.host()));
         store.start();
-        story.passMillis(5_000);
+        story.passMillis(60_000);
+        assertThat(story.await(store.report()).replicas()).isEmpty();
 
         reconnect.run();
         story.passMillis(5_000);
 
-        assertThat(problems()).anyMatch(problem -> problem.contains("rolled back"));
+        assertThat(problems()).anyMatch(problem -> problem.contains("stays stopped"));
         assertThat(add()).isInstanceOf(Outcome.Refused.class);
     }
 
@@ -73,21 +72,35 @@ class SoleVoterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-sole-voter-answers-from-an-old-disk.md",
-            withExceptions = AssertionError.class)
-    void itStaysStoppedThoughNoServerRemembersMore() {
+    void itStopsThoughOnlyAProcessRemembersMore() {
+        rollBackAll();
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("stays stopped"));
+        assertThat(add()).isInstanceOf(Outcome.Refused.class);
+    }
+
+    /** This is the edge of the fault model: the servers cannot tell this from a loss of power before the commit. */
+    @Test
+    void itServesTheOldStateIfNobodyRemembersMore() {
+        client.process().kill();
+        rollBackAll();
+
+        assertThat(problems()).isEmpty();
+        SimulatedClient fresh = story.connect();
+        assertThat(fresh.share(share).counter("count").get(fresh.hawser().snapshot())).isZero();
+    }
+
+    private void rollBackAll() {
         for (int i = 0; i < oldDisks.size(); i++) {
             story.cluster.servers().get(i).swapDisk(oldDisks.get(i));
         }
         story.cluster.servers().forEach(SimulatedServer::start);
         story.passMillis(10_000);
 
-        assertThat(problems()).isNotEmpty();
     }
 
     private List<String> problems() {
-        var status = story.cluster.connect(List.of()).hawser().adminAsync("status", "{}");
+        var status = story.cluster.newOperatorsTool().hawser().adminAsync("status", "{}");
         return Json.read(story.await(status), ClusterStatus.class).problems();
     }
 

@@ -1,5 +1,8 @@
 package dev.hawser.torture.faults;
 
+import dev.hawser.torture.referee.Load;
+import dev.hawser.rig.Operator;
+import dev.hawser.Hawser;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.rig.Diary;
 import dev.hawser.rig.Fleet;
@@ -22,12 +25,14 @@ public final class Nemesis {
     private static final int MAX_START_MILLIS = 3_000;
     private static final int MAX_BLIP_MILLIS = 1_000;
     private static final int MAX_FAULT_MILLIS = 7_000;
+    private static final Duration STATUS_PAUSE = Duration.ofMillis(300);
 
     private final RandomGenerator random;
     private final Clients clients;
     private final Diary diary;
     private final Fleet fleet;
     private final int replicas;
+    private final Duration patience;
     private final ServerFaults servers;
     private final NetworkFaults links;
     private final List<Supplier<Fault>> withoutRestarts;
@@ -39,8 +44,9 @@ public final class Nemesis {
 
     private record Step(int atMillis, Runnable action) {}
 
-    public Nemesis(Fleet fleet, int replicas, Network network, Clients clients, long seed, Diary diary) {
-        this.random = new SplittableRandom(seed);
+    public Nemesis(Fleet fleet, int replicas, Network network, Clients clients, Load load, Diary diary) {
+        this.random = new SplittableRandom(load.seed());
+        this.patience = load.patience();
         this.clients = clients;
         this.diary = diary;
         this.fleet = fleet;
@@ -83,6 +89,7 @@ public final class Nemesis {
         servers.reportDeaths();
         servers.whole();
         play(this::draw);
+        fleet.mendLostDisks(new Operator(this::admin, STATUS_PAUSE), patience);
     }
 
     /** Makes a few faults that end no server's process, and returns when all have ended. */
@@ -121,6 +128,13 @@ public final class Nemesis {
     /** Reports the servers that have ended by themselves. */
     public void reportDeaths() {
         servers.reportDeaths();
+    }
+
+    /** Only an operator's connection is served while every group is down. */
+    private String admin(String command, String arguments) {
+        try (Hawser tool = Hawser.builder(fleet.addresses()).asOperator().connect()) {
+            return tool.admin(command, arguments);
+        }
     }
 
     private void plan(Supplier<Fault> kind) {

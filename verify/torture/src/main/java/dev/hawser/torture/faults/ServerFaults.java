@@ -59,14 +59,14 @@ final class ServerFaults {
     }
 
     Fault wipe() {
-        return takeDown("wipe the disk of", List.of(nextToLoseDisk()), ServerProcess::wipe);
+        return takeDown("wipe the disk of", List.of(nextToLoseDisk()), fleet::wipe);
     }
 
     Fault rollBack() {
         ServerProcess server = nextToLoseDisk();
         return withOldCopy.contains(server.id())
                 ? takeDown("roll back the disk of", List.of(server), fleet::rollBack)
-                : takeDown("wipe the disk of", List.of(server), ServerProcess::wipe);
+                : takeDown("wipe the disk of", List.of(server), fleet::wipe);
     }
 
     /** Notes that every replica has caught up, and copies the disks that have no old copy, and one other. */

@@ -95,7 +95,7 @@ class DurabilityTest {
                 .loseOnly(message -> message.fromServer() == 3 || message.to().server() == 3);
         Hawser writer = RIG.connect(RIG.server(1).address());
         run(writer, new Tallies(writer.open(RIG.shareNames()), name)::raise);
-        RIG.server(1).kill();
+        RIG.server(1).freeze();
         loseDisk.accept(RIG.server(2));
         RIG.wiretap().heal();
         RIG.server(2).start();
@@ -109,9 +109,9 @@ class DurabilityTest {
                 .isNotDone();
         ClusterStatus stuck = RIG.awaitStatus(status -> true);
         assertThat(stuck.groups()).allMatch(group -> group.leader() == 0);
-        assertThat(stuck.problems()).anyMatch(problem -> problem.contains("start servers [1]"));
+        assertThat(stuck.problems()).anyMatch(problem -> problem.contains("servers [1] are only cut off or paused"));
 
-        RIG.server(1).start();
+        RIG.server(1).thaw();
         assertThat(await(answer)).containsExactly(1L, 1L);
 
         // Now that both have caught up, they can do without it.

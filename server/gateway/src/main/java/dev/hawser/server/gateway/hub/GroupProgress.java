@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
@@ -27,6 +29,7 @@ public final class GroupProgress {
     final AtomicBoolean roundRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile Bookmark fed;
+    private volatile SignedBookmark lastSigned;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
     private long highestAskedRound;
@@ -42,6 +45,7 @@ public final class GroupProgress {
     GroupProgress(int group, Paths.Group health) {
         this.health = health;
         this.group = group;
+        lastSigned = SignedBookmark.none(group);
         fed = Bookmark.none(group);
     }
 
@@ -56,6 +60,16 @@ public final class GroupProgress {
     /** Returns how far the hub has taken the feed. It moves before lanes can see anything of the piece that moves it. */
     public Bookmark fed() {
         return fed;
+    }
+
+    /** Signs what {@link #fed} has returned. All sessions share the signature, so it is made at most about once for each piece of the feed. */
+    public SignedBookmark signed(Bookmark bookmark, Catalog catalog) {
+        SignedBookmark signed = lastSigned;
+        if (!signed.bookmark().equals(bookmark)) {
+            signed = catalog.sign(bookmark);
+            lastSigned = signed;
+        }
+        return signed;
     }
 
     void setFed(long era, long index) {

@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.lane;
 
+import java.util.Objects;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
@@ -18,15 +21,18 @@ import org.jspecify.annotations.Nullable;
  * Keeps one session from joining what its process has seen of a group to another history of that group.
  *
  * <p>A bookmark that the process brings is <em>pending</em> until the hub's own is known to cover it. From then on the hub answers for
- * both, since it ends all sessions if the group loses any of its feed. Until then the leader is asked about the bookmark, each attempt
+ * both, since it brings its own to every leader. Until then the leader is asked about the bookmark, each attempt
  * carries it, and the process gets no frame from another era of the group.
+ *
+ * <p>A group that lacks the bookmark stops, and never answers. So the process keeps its proof, and the question is repeated, until the stop
+ * is durable. A signature is checked only before such a question, as nothing else that rests on a bookmark can harm another process.
  */
 public final class Bookmarks {
-    public static final Problem LOST = new Problem(
-            Problem.Code.LOST_HISTORY,
-            "the cluster has lost a part of what the client has seen, as its disks were put back; connect afresh");
+    public static final Problem FORGED = new Problem(
+            Problem.Code.WRONG_CLUSTER, "the client has a bookmark that this cluster has not signed; connect afresh");
 
     private final Routes routes;
+    private final Catalog catalog;
     private final long session;
     private final Consumer<ToProcess> process;
     private final Map<Integer, Track> tracks = new TreeMap<>();
@@ -34,13 +40,13 @@ public final class Bookmarks {
 
     private final class Track {
         final int group;
-        Bookmark pending;
+        SignedBookmark pending;
 
         /** How far the process has seen the group. */
-        Bookmark seen;
+        SignedBookmark seen;
 
         /** What the process had seen when some copy came into doubt, until the leader says that it is not lost. */
-        Bookmark doubted;
+        SignedBookmark doubted;
 
         /** Whether a share that has left the group waits for that. */
         boolean isQuestioned;
@@ -54,7 +60,7 @@ public final class Bookmarks {
 
         Track(int group) {
             this.group = group;
-            pending = Bookmark.none(group);
+            pending = SignedBookmark.none(group);
             seen = pending;
             doubted = pending;
         }
@@ -68,22 +74,23 @@ public final class Bookmarks {
         }
 
         boolean isPending(Bookmark fed) {
-            if (!pending.isNone() && fed.covers(pending)) {
-                pending = Bookmark.none(group);
+            if (!pending.isNone() && fed.covers(pending.bookmark())) {
+                pending = SignedBookmark.none(group);
             }
             return !pending.isNone();
         }
     }
 
-    public Bookmarks(Routes routes, long session, Consumer<ToProcess> process) {
+    public Bookmarks(Routes routes, Catalog catalog, long session, Consumer<ToProcess> process) {
+        this.catalog = catalog;
         this.routes = routes;
         this.session = session;
         this.process = process;
     }
 
     /** Takes what the process has seen elsewhere. The directory's bookmark has been judged with the hello. */
-    public void take(List<Bookmark> seen) {
-        for (Bookmark bookmark : seen) {
+    public void take(List<SignedBookmark> seen) {
+        for (SignedBookmark bookmark : seen) {
             if (bookmark.group() == Directory.GROUP) {
                 toldVersion = Math.max(toldVersion, bookmark.index());
                 continue;
@@ -97,17 +104,29 @@ public final class Bookmarks {
         }
     }
 
-    /** Asks the leaders about the pending bookmarks. Once will do for a group that the session does not use. */
-    public void askLeaders() {
+    /**
+     * Asks the leaders about the pending bookmarks, and returns false if one is forged. One answer will do for a group that the session does
+     * not use.
+     */
+    public boolean askLeaders() {
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
-            if (track.isPending(fed) && (track.isUsed || !track.wasJudged)) {
-                routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.pending, fed));
+            if (track.isPending(fed) && (track.isUsed || !track.wasJudged) && !ask(track.pending, fed)) {
+                return false;
             }
-            if (track.isQuestioned) {
-                routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, track.doubted, fed));
+            if (track.isQuestioned && !track.doubted.isNone() && !ask(track.doubted, fed)) {
+                return false;
             }
         }
+        return true;
+    }
+
+    private boolean ask(SignedBookmark signed, Bookmark fed) {
+        boolean isGenuine = catalog.hasSigned(signed);
+        if (isGenuine) {
+            routes.send(fed.group(), new ToGroup.Judge(routes.lane(), session, signed.bookmark(), fed));
+        }
+        return isGenuine;
     }
 
     /** Takes nothing that the process has seen so far for a part of a moved share's history, until its group has said so. */
@@ -133,33 +152,27 @@ public final class Bookmarks {
         return groups;
     }
 
-    /** Takes a leader's answer, and tells whether the session may go on. */
-    public boolean take(ToLane.Judged judged) {
+    /** Takes a leader's word that its group holds a bookmark. */
+    public void take(ToLane.Judged judged) {
         Track track = tracks.get(judged.asked().group());
-        if (track != null && track.doubted.equals(judged.asked())) {
-            if (!judged.held()) {
-                return false;
-            }
-            track.doubted = Bookmark.none(track.group);
+        if (track != null && track.doubted.bookmark().equals(judged.asked())) {
+            track.doubted = SignedBookmark.none(track.group);
             track.isQuestioned = false;
         }
-        if (track == null || !track.pending.equals(judged.asked())) {
-            return true;
+        if (track == null || !track.pending.bookmark().equals(judged.asked())) {
+            return;
         }
         track.wasJudged = true;
-        if (judged.held()
-                && judged.fed().index() >= judged.asked().index()
-                && track.fed().covers(judged.fed())) {
-            track.pending = Bookmark.none(track.group);
+        if (judged.fed().index() >= judged.asked().index() && track.fed().covers(judged.fed())) {
+            track.pending = SignedBookmark.none(track.group);
         }
-        return judged.held();
     }
 
     /** Returns what an attempt of the process may rest on in the group. */
     public List<Bookmark> behindAttemptsIn(int group) {
         Track track = track(group);
         Bookmark fed = track.fed();
-        return track.isPending(fed) ? List.of(fed, track.pending) : List.of(fed);
+        return track.isPending(fed) ? List.of(fed, track.pending.bookmark()) : List.of(fed);
     }
 
     /** Tells whether the hub's copies of the groups' shares may be sent. A hub that is behind in the same era has nothing wrong. */
@@ -176,7 +189,7 @@ public final class Bookmarks {
 
     /** Tells the process how far the hub has got. It is called after copies have been read, and before the process can use them. */
     public void tell() {
-        List<Bookmark> news = new ArrayList<>();
+        List<SignedBookmark> news = new ArrayList<>();
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
             if (track.isUsed && !fed.isNone() && fed.index() > track.seen.index() && !track.isPending(fed)) {
@@ -184,8 +197,8 @@ public final class Bookmarks {
                     // By this echo the process knows whether all that its shortcuts have brought has been checked.
                     process.accept(new ToProcess.Bookmarks(List.of(track.seen)));
                 }
-                track.seen = fed;
-                news.add(fed);
+                track.seen = Objects.requireNonNull(track.progress).signed(fed, catalog);
+                news.add(track.seen);
             }
         }
         if (!news.isEmpty()) {
@@ -197,7 +210,7 @@ public final class Bookmarks {
     public void tellDirectory(Bookmark directory) {
         if (!directory.isNone() && directory.index() > toldVersion) {
             toldVersion = directory.index();
-            process.accept(new ToProcess.Bookmarks(List.of(directory)));
+            process.accept(new ToProcess.Bookmarks(List.of(catalog.sign(directory))));
         }
     }
 

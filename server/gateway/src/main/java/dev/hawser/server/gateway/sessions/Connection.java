@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Attempt;
@@ -34,6 +35,9 @@ final class Connection implements Link.Listener {
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
     private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
+    private static final Problem AHEAD_OF_THE_CLUSTER = new Problem(
+            Code.TRY_ELSEWHERE,
+            "the client's view is far ahead of the cluster, whose volumes may have been rolled back; see 'hawser status'");
     private static final Problem UNREAD =
             new Problem(Code.TRY_ELSEWHERE, "too many replies to this identity have not been read");
     private static final Problem NO_ROOM_TO_WAIT =
@@ -191,10 +195,17 @@ final class Connection implements Link.Listener {
         if (!routes.isImpossible(hello.view())) {
             findShares(hello, identity);
         } else if (knowsTheTime) {
-            dismiss(Bookmarks.LOST);
+            ifIdsAgree(hello, () -> showToLeaders(hello));
         } else {
             routes.loop().schedule(routes.silence().tickMicros(), () -> judgeViewAfter(round, hello, identity));
         }
+    }
+
+    /** No session can serve such a view, but its bookmarks must still reach the groups that have lost them. */
+    private void showToLeaders(Hello hello) {
+        var bookmarks = new Bookmarks(services.routes(), services.catalog(), number, outlet::send);
+        bookmarks.take(hello.bookmarks());
+        dismiss(bookmarks.askLeaders() ? AHEAD_OF_THE_CLUSTER : Bookmarks.FORGED);
     }
 
     private @Nullable Problem problemWith(Hello hello) {
@@ -231,15 +242,13 @@ final class Connection implements Link.Listener {
     /** Goes on unless the process has its ids for shares from another history of the directory. */
     private void ifIdsAgree(Hello hello, Runnable nextStep) {
         Catalog catalog = services.catalog();
-        for (Bookmark bookmark : hello.bookmarks()) {
-            if (bookmark.group() == Directory.GROUP && !catalog.agreesWith(bookmark)) {
-                catalog.judge(bookmark, services.routes().loop(), whileOpen(held -> {
-                    if (held) {
-                        nextStep.run();
-                    } else {
-                        dismiss(Bookmarks.LOST);
-                    }
-                }));
+        for (SignedBookmark signed : hello.bookmarks()) {
+            if (signed.group() == Directory.GROUP && !catalog.agreesWith(signed.bookmark())) {
+                if (catalog.hasSigned(signed)) {
+                    catalog.judge(signed.bookmark(), services.routes().loop(), whileOpen(held -> nextStep.run()));
+                } else {
+                    dismiss(Bookmarks.FORGED);
+                }
                 return;
             }
         }

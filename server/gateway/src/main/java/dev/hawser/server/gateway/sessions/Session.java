@@ -82,7 +82,7 @@ final class Session implements Caller {
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
         this.shortcut = hello.role() == ToGateway.Hello.Role.SHORTCUT;
-        this.bookmarks = new Bookmarks(services.routes(), number, outlet::send);
+        this.bookmarks = new Bookmarks(services.routes(), services.catalog(), number, outlet::send);
         bookmarks.take(hello.bookmarks());
         this.frames = new FrameStream(
                 services.routes(),
@@ -236,15 +236,14 @@ final class Session implements Caller {
     }
 
     void askAboutBookmarks() {
-        bookmarks.askLeaders();
+        if (!bookmarks.askLeaders()) {
+            dismiss.accept(Bookmarks.FORGED);
+        }
     }
 
     void onJudged(ToLane.Judged judged) {
-        if (bookmarks.take(judged)) {
-            frames.stir();
-        } else {
-            dismiss.accept(Bookmarks.LOST);
-        }
+        bookmarks.take(judged);
+        frames.stir();
     }
 
     void checkExpiry() {

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * getting anywhere: a first message that is late or large, or a later one that drips.
  */
 final class Watchdog extends ChannelInboundHandlerAdapter {
-    /** Room for a hello with a large token. */
-    static final int MAX_FIRST_MESSAGE_BYTES = 21 << 10;
+    /** Room for a hello with a large token, and a bookmark for every group. */
+    static final int MAX_FIRST_MESSAGE_BYTES = 23 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
     private static final int MIN_BYTES_PER_PERIOD = 16 << 10;

@@ -112,7 +112,7 @@ public final class Feeds {
     }
 
     private ToHub.FeedStart startFor(Follower follower) {
-        var after = new Bookmark(context.group(), follower.era, state.eras().endOf(follower.era, state.index()));
+        var after = new Bookmark(context.group(), follower.era, state.endOf(follower.era));
         return new ToHub.FeedStart(
                 context.group(), state.index(), state.closed(), state.eras().at(state.index()), after);
     }

@@ -18,7 +18,7 @@ import dev.hawser.server.store.safety.GroupState;
 import java.util.Objects;
 
 /**
- * Tells gateways whether what they and their processes have seen is still the group's history.
+ * Holds the group to what servers and processes have seen of it. A bookmark that it lacks stops it.
  *
  * <p>A deposed leader lacks what its successor has logged, too. So a bookmark is called lost only once a later batch has been applied.
  * This leader has then applied all that the group had committed when the question came.
@@ -41,16 +41,17 @@ final class Histories {
         this.batcher = batcher;
     }
 
-    /** Tells whether the message may be acted on. If not, a hub that asks for a round is told why. */
+    /** Tells whether the message may be acted on. A hub's question for a round has only the hub's own bookmark, but an attempt may have
+     * a forged one. */
     boolean admit(int server, ToGroup.Given given) {
         for (Bookmark bookmark : given.bookmarks()) {
             if (bookmark.group() == Directory.GROUP) {
                 if (!context.roster().agreesWith(bookmark)) {
                     return false;
                 }
-            } else if (!state.holds(bookmark)) {
-                if (given.message() instanceof ToGroup.AskLatest ask) {
-                    ifLost(bookmark, () -> context.sendToHub(server, new ToHub.Lost(context.group(), ask.round())));
+            } else if (state.lacks(bookmark)) {
+                if (given.message() instanceof ToGroup.AskLatest) {
+                    stopIfLost(bookmark, "gateway " + server);
                 } else if (given.message() instanceof ToGroup.Validate validate
                         && validate.groups().size() > 1) {
                     voteNo(validate);
@@ -73,42 +74,36 @@ final class Histories {
     }
 
     void judge(int server, ToGroup.Judge judge) {
-        if (!state.holds(judge.fed())) {
-            return;
-        }
-        if (state.holds(judge.asked())) {
-            answer(server, judge, true);
+        if (state.lacks(judge.fed())) {
+            stopIfLost(judge.fed(), "gateway " + server);
+        } else if (state.lacks(judge.asked())) {
+            stopIfLost(judge.asked(), "a client of gateway " + server);
         } else {
-            ifLost(judge.asked(), () -> answer(server, judge, false));
+            context.courier()
+                    .send(
+                            new Mailbox(server, Mailbox.Kind.LANE, judge.lane()),
+                            new ToLane.Judged(judge.session(), judge.asked(), judge.fed()));
         }
     }
 
-    /** Stops the group if it lacks what a server has seen committed. */
     void onAskKept(int server, ToGroup.AskKept ask) {
         Progress seen = ask.seen();
         if (!context.roster().agreesWith(ask.directory())) {
             return;
         }
-        if (!state.hasLost(seen)) {
+        if (state.hasLost(seen)) {
+            stopIfLost(seen.bookmark(), "server " + server);
+        } else {
             var reached = new Bookmark(context.group(), state.eras().at(state.index()), state.index());
             context.courier().send(Mailbox.ofServer(server), new ToServer.Kept(seen, new Progress(term, reached)));
-        } else {
-            ifLost(seen.bookmark(), replica::stopFork);
         }
     }
 
-    private void answer(int server, ToGroup.Judge judge, boolean held) {
-        context.courier()
-                .send(
-                        new Mailbox(server, Mailbox.Kind.LANE, judge.lane()),
-                        new ToLane.Judged(judge.session(), judge.asked(), judge.fed(), held));
-    }
-
-    private void ifLost(Bookmark bookmark, Runnable tell) {
+    private void stopIfLost(Bookmark bookmark, String witness) {
         if (!batcher.isFull()) {
             batcher.log(null, Haste.LINGER, unused -> {
-                if (!state.holds(bookmark)) {
-                    tell.run();
+                if (state.lacks(bookmark)) {
+                    replica.stopFork(witness);
                 }
             });
         }

@@ -63,7 +63,7 @@ final class MoveOrders {
             batcher.log(null, Haste.NEXT, unused -> {
                 lost = missed.stream().filter(this::lacksLastMove).toList();
                 if (mustStop()) {
-                    replica.stopFork();
+                    replica.stopFork("the directory");
                 }
             });
         }

@@ -83,9 +83,22 @@ public final class GroupState {
 
     /** Tells whether the group lacks what the leader of that term had committed. */
     public boolean hasLost(Progress seen) {
-        boolean isTooOldToTell =
-                eras.all().size() == MAX_ERAS && eras.at(seen.bookmark().index()) == 0;
-        return !holds(seen.bookmark()) && !isTooOldToTell && !pastForces.excuse(seen.term());
+        return lacks(seen.bookmark()) && !pastForces.excuse(seen.term());
+    }
+
+    /** Tells whether the bookmark is known to lie outside the log that has been applied. */
+    public boolean lacks(Bookmark bookmark) {
+        return !holds(bookmark) && bookmark.index() > forgottenThrough();
+    }
+
+    /** Returns the last index of an era. One that has been forgotten is taken on trust to have lasted until the oldest that has not. */
+    public long endOf(long era) {
+        long end = eras.endOf(era, index);
+        return end > 0 ? end : Math.max(0, forgottenThrough());
+    }
+
+    private long forgottenThrough() {
+        return eras.all().size() == MAX_ERAS ? eras.all().get(0).firstIndex() - 1 : -1;
     }
 
     void beginEra(long id) {

@@ -24,7 +24,7 @@ final class NotingReplica implements Replica {
     public void learn(Position floor) {}
 
     @Override
-    public void stopFork() {}
+    public void stopFork(String witness) {}
 
     @Override
     public Position last() {
@@ -37,7 +37,7 @@ final class NotingReplica implements Replica {
     @Override
     public ReplicaStatus status() {
         return new ReplicaStatus(
-                ReplicaStatus.Role.LEADER, 1, 1, 0, 0, List.of(1), List.of(), List.of(), List.of(), false, false);
+                ReplicaStatus.Role.LEADER, 1, 1, 0, 0, List.of(1), List.of(), List.of(), List.of(), null, false);
     }
 
     @Override
