@@ -1,6 +1,5 @@
 package dev.hawser.client;
 
-import dev.hawser.kernel.wire.SignedBookmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -14,6 +13,7 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;

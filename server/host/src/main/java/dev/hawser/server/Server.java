@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.admin.AwaitedWitnesses;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -10,6 +9,7 @@ import dev.hawser.replication.Replication;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
+import dev.hawser.server.admin.AwaitedWitnesses;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.Catalog;

@@ -1,12 +1,10 @@
 package dev.hawser.server;
 
-import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.peers.ToServer;
-import dev.hawser.server.peers.Courier;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
@@ -25,6 +23,8 @@ import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.shares.IdRanges;
 import java.util.Comparator;
@@ -193,17 +193,19 @@ final class ServerCatalog implements Catalog {
     @Override
     public void judge(Bookmark bookmark, Loop loop, Answer<Bookmark> held) {
         Answer<Bookmark> onLoop = held.on(loop);
-        control.loop().execute(() -> control.client().refresh(onLoop.after(fresh -> {
-            if (fresh.history().holds(bookmark)) {
-                onLoop.accept(bookmark);
-                return;
-            }
-            // Only a leader that has proved that it leads answers a fresh read. The process brings its bookmark again until the group stops.
-            for (int holder : fresh.layout().group(Directory.GROUP).holders()) {
-                courier.send(Mailbox.ofServer(holder), new ToServer.DirectoryLost());
-            }
-            onLoop.fail(DIRECTORY_LOST);
-        })));
+        control.loop()
+                .execute(() -> control.client().refresh(onLoop.after(fresh -> {
+                    if (fresh.history().holds(bookmark)) {
+                        onLoop.accept(bookmark);
+                        return;
+                    }
+                    // Only a leader that has proved that it leads answers a fresh read. The process brings its bookmark
+                    // again until the group stops.
+                    for (int holder : fresh.layout().group(Directory.GROUP).holders()) {
+                        courier.send(Mailbox.ofServer(holder), new ToServer.DirectoryLost());
+                    }
+                    onLoop.fail(DIRECTORY_LOST);
+                })));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import java.util.function.IntConsumer;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -11,6 +10,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
+import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(

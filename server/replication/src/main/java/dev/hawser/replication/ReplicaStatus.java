@@ -1,7 +1,7 @@
 package dev.hawser.replication;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica knows of itself and its group.

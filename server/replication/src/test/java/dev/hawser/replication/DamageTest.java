@@ -1,7 +1,5 @@
 package dev.hawser.replication;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +20,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that tear, rot and fail. */
 class DamageTest {
@@ -147,7 +147,9 @@ class DamageTest {
         cluster.runMillis(10_000);
 
         assertThat(cluster.leader(0)).isEmpty();
-        assertThat(cluster.nodes()).filteredOn(node -> node.status().incomplete()).containsExactly(cluster.node(2));
+        assertThat(cluster.nodes())
+                .filteredOn(node -> node.status().incomplete())
+                .containsExactly(cluster.node(2));
     }
 
     @Test

@@ -199,8 +199,8 @@ class LeadingTest {
         cluster.runMillis(10);
 
         ReplicaStatus leader = cluster.node(2).status();
-        var stale = new Envelope(
-                leader.term() - 1, 7, Credential.FOUNDER, new Message.Ack(1, leader.appliedIndex() + 1));
+        var stale =
+                new Envelope(leader.term() - 1, 7, Credential.FOUNDER, new Message.Ack(1, leader.appliedIndex() + 1));
         cluster.network().deliver(new Network.Packet(3, new Mailbox(2, Mailbox.Kind.RAFT, 0), stale.encode()));
         cluster.runMillis(100);
 

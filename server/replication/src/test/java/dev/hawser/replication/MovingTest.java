@@ -12,7 +12,6 @@ import dev.hawser.replication.message.Message;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovingTest {
     private final Cluster cluster = new Cluster(1, 6, 3, 1, ReplicationSettings.tiny()).start();

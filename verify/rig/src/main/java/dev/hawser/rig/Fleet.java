@@ -1,8 +1,6 @@
 package dev.hawser.rig;
 
 import dev.hawser.launch.Folders;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
 import java.nio.file.Path;
@@ -10,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -137,14 +137,18 @@ public final class Fleet {
         if (withLostDisk.isEmpty()) {
             return;
         }
-        boolean areNeeded = operator.await(limit, status -> Operator.staysStopped(status) || withLostDisk.stream().allMatch(ServerProcess::isReady))
+        boolean areNeeded = operator.await(
+                        limit,
+                        status -> Operator.staysStopped(status)
+                                || withLostDisk.stream().allMatch(ServerProcess::isReady))
                 .filter(Operator::staysStopped)
                 .isPresent();
         for (ServerProcess server : withLostDisk) {
             if (areNeeded) {
                 server.kill();
                 Folders.move(lostDiskOf(server), server.dataFolder());
-                // The server may have written more to the other disk, and its witnesses would hold that against this one.
+                // The server may have written more to the other disk, and its witnesses would hold that against this
+                // one.
                 Folders.delete(server.dataFolder().resolve("witness"));
                 server.start();
             }

@@ -1,10 +1,10 @@
 package dev.hawser.kernel.wire;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Function;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * How far somebody has followed a group's history. A group whose volumes are rolled back uses the indexes that it
@@ -46,7 +46,8 @@ public record Bookmark(int group, long era, long index) {
     static <T> List<T> readList(ByteReader in, Function<ByteReader, T> read, ToIntFunction<T> group) {
         List<T> bookmarks = in.readList(read);
         ByteReader.require(
-                bookmarks.size() <= MAX_COUNT && bookmarks.stream().mapToInt(group).allMatch(number -> number < MAX_COUNT),
+                bookmarks.size() <= MAX_COUNT
+                        && bookmarks.stream().mapToInt(group).allMatch(number -> number < MAX_COUNT),
                 "there are bookmarks for more groups than a cluster can have");
         return bookmarks;
     }

@@ -36,6 +36,7 @@ public record SignedBookmark(Bookmark bookmark, long signature) {
     }
 
     public static List<SignedBookmark> readList(ByteReader in) {
-        return Bookmark.readList(in, item -> new SignedBookmark(Bookmark.read(item), item.readLong()), SignedBookmark::group);
+        return Bookmark.readList(
+                in, item -> new SignedBookmark(Bookmark.read(item), item.readLong()), SignedBookmark::group);
     }
 }

@@ -38,7 +38,8 @@ class WireVectorsTest {
     private static final Key KEY = Key.of("a");
     private static final Key OTHER = Key.of("b");
     private static final byte[] OBJECT = Fields.of("n", new byte[] {5});
-    private static final List<SignedBookmark> BOOKMARKS = List.of(new SignedBookmark(new Bookmark(0, -7, 2), 5), new SignedBookmark(new Bookmark(200, 9, TIME), -6));
+    private static final List<SignedBookmark> BOOKMARKS =
+            List.of(new SignedBookmark(new Bookmark(0, -7, 2), 5), new SignedBookmark(new Bookmark(200, 9, TIME), -6));
     private static final List<ResumePoint> POINTS =
             List.of(new ResumePoint(7, List.of(new ResumePoint.Stretch(KEY, 5))));
     private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");

@@ -1,14 +1,14 @@
 package dev.hawser.server.directory;
 
-import java.util.Objects;
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.shares.IdRanges;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;

@@ -195,9 +195,10 @@ final class StatusDigest {
             }
             if (reply != null && reply.report().witnesses().count() > 0) {
                 AwaitedWitnesses witnesses = reply.report().witnesses();
-                problems.add(("server %d has started, and elects no leader until %d of servers %s have said whether its volume"
-                                + " was rolled back. Start them, or if they are gone for good and a group is down, run 'hawser recover'")
-                        .formatted(server.id(), witnesses.count(), witnesses.stores()));
+                problems.add(
+                        ("server %d has started, and elects no leader until %d of servers %s have said whether its volume"
+                                        + " was rolled back. Start them, or if they are gone for good and a group is down, run 'hawser recover'")
+                                .formatted(server.id(), witnesses.count(), witnesses.stores()));
             }
             if (reply != null && reply.report().memoryShortage() != null) {
                 problems.add(reply.report().memoryShortage());

@@ -180,9 +180,10 @@ final class SurveyedGroup {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .map("it lacks commits that %s has seen, so most of its volumes were rolled back. Stop"::formatted)
-                .orElse(("servers %s have empty, damaged, copied or rolled-back data folders, which no election counts. If they"
-                                + " were started on the wrong folders, start them on the right ones. Otherwise stop")
-                        .formatted(incomplete));
+                .orElse(
+                        ("servers %s have empty, damaged, copied or rolled-back data folders, which no election counts. If they"
+                                        + " were started on the wrong folders, start them on the right ones. Otherwise stop")
+                                .formatted(incomplete));
         return Optional.of(
                 "group %d stays stopped, because %s all servers and run 'hawser recover' on every data folder that survives. It says whether anything is lost: see 'Recovery' in docs/operations.md"
                         .formatted(entry.number(), cause));

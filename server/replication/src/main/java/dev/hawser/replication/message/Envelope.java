@@ -129,7 +129,7 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
     public static Envelope decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         int term = readTerm(in);
-        var envelope = new Envelope(term, in.readLong(), Credential.read(in),  readMessage(in, term));
+        var envelope = new Envelope(term, in.readLong(), Credential.read(in), readMessage(in, term));
         in.expectEnd();
         return envelope;
     }

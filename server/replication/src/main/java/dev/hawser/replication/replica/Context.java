@@ -1,7 +1,7 @@
 package dev.hawser.replication.replica;
 
-import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.log.Admissions;
 import dev.hawser.replication.log.Position;

@@ -44,7 +44,10 @@ final class Election {
     /** An incomplete replica may have been the only one to hold a commit beside one whose disk is old, and nothing would show that. */
     private boolean mayBack(Position last) {
         return !context.isRejoining()
-                || (context.fork() == null && !context.log.isIncomplete() && context.knowsFloor() && !last.isBefore(context.floor()));
+                || (context.fork() == null
+                        && !context.log.isIncomplete()
+                        && context.knowsFloor()
+                        && !last.isBefore(context.floor()));
     }
 
     void heardFrom(int server, long incarnation) {

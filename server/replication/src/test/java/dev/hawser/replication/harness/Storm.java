@@ -1,6 +1,5 @@
 package dev.hawser.replication.harness;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.replication.ReplicaStatus;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -281,7 +281,8 @@ public final class Storm {
         for (int server : forgetful) {
             Node node = cluster.node(server);
             if (node.isUp() && IntStream.range(0, cluster.groups()).anyMatch(group -> needsVoteOf(node, group))) {
-                node.restartUnawareWith(Objects.requireNonNull(lostDisks.get(server)).copy());
+                node.restartUnawareWith(
+                        Objects.requireNonNull(lostDisks.get(server)).copy());
             }
         }
     }
@@ -293,13 +294,16 @@ public final class Storm {
                         .filter(Node::isUp)
                         .map(any -> any.replica(group).status().electors())
                         .anyMatch(voters -> voters.contains(node.id())
-                                && voters.stream().filter(voter -> counts(cluster.node(voter), group)).count()
+                                && voters.stream()
+                                                .filter(voter -> counts(cluster.node(voter), group))
+                                                .count()
                                         <= voters.size() / 2);
     }
 
     private boolean lacksNothing(Node node) {
         return IntStream.range(0, cluster.groups())
-                .allMatch(group -> node.replica(group).status().loss() == null && node.ledger(group).count() > 0);
+                .allMatch(group -> node.replica(group).status().loss() == null
+                        && node.ledger(group).count() > 0);
     }
 
     private static boolean counts(Node node, int group) {

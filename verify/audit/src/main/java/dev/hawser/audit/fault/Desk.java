@@ -1,11 +1,11 @@
 package dev.hawser.audit.fault;
 
-import dev.hawser.rig.Fleet;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.audit.client.Endpoint;
 import dev.hawser.audit.record.Event;
 import dev.hawser.audit.record.Event.Topic;
+import dev.hawser.rig.Fleet;
 import dev.hawser.rig.Operator;
 import dev.hawser.rig.Waits;
 import dev.hawser.rig.Zones;

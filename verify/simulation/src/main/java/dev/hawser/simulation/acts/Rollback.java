@@ -139,8 +139,10 @@ public final class Rollback {
         for (Writer writer : writers) {
             if (status.groups().get(writer.group).leader() == 0) {
                 Violation.require(
-                        status.problems().stream().anyMatch(problem -> problem.contains("has stopped and keeps its files")
-                                || problem.startsWith("group " + (hasDirectory ? writer.group : 0) + " stays stopped")),
+                        status.problems().stream()
+                                .anyMatch(problem -> problem.contains("has stopped and keeps its files")
+                                        || problem.startsWith(
+                                                "group " + (hasDirectory ? writer.group : 0) + " stays stopped")),
                         () -> "group " + writer.group + " is down, and the status says only " + status.problems());
             } else if (hasDirectory) {
                 SimulatedClient reader = cluster.connect(List.of(writer.share));
@@ -148,7 +150,8 @@ public final class Rollback {
                 long witnessed = writer.survives ? writer.confirmed : writer.knownToServers;
                 Violation.require(
                         kept >= witnessed,
-                        () -> "group %d serves %s's count %d, though %d is witnessed".formatted(writer.group, writer.client, kept, witnessed));
+                        () -> "group %d serves %s's count %d, though %d is witnessed"
+                                .formatted(writer.group, writer.client, kept, witnessed));
             }
         }
     }

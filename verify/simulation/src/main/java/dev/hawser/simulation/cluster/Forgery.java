@@ -1,11 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.kernel.wire.Problem;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.TransactionId;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.values.CollectionKey;
@@ -18,12 +12,17 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
-import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One session of a client with a bug: it submits a first attempt under whatever id it is given, and then leaves. */
 public final class Forgery implements Link.Listener {
@@ -36,11 +35,18 @@ public final class Forgery implements Link.Listener {
     private List<Integer> shareIds = List.of();
 
     /** Completes the future once the shares are open. */
-    Forgery(Dialer dialer, String gateway, List<String> shares, List<SignedBookmark> seen, CompletableFuture<Forgery> opened) {
+    Forgery(
+            Dialer dialer,
+            String gateway,
+            List<String> shares,
+            List<SignedBookmark> seen,
+            CompletableFuture<Forgery> opened) {
         this.shares = shares;
         this.opened = opened;
         link = dialer.dial(gateway, this);
-        link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).with(seen).encode());
+        link.send(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of())
+                .with(seen)
+                .encode());
     }
 
     /** Returns the last bookmark that the gateway has given it for the group. */

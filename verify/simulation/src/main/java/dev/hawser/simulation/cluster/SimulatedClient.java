@@ -1,6 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.ClientSettings;
@@ -8,6 +7,7 @@ import dev.hawser.client.ClientTuning;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Violation;
@@ -100,7 +100,8 @@ public final class SimulatedClient {
     /** Begins such a session with a hello that brings the bookmark, and does not wait for its welcome. */
     public CompletableFuture<Forgery> greetWith(SignedBookmark bookmark) {
         return CompletableFuture.supplyAsync(
-                () -> new Forgery(applicationDialer, gateways.get(0), List.of(), List.of(bookmark), new CompletableFuture<>()),
+                () -> new Forgery(
+                        applicationDialer, gateways.get(0), List.of(), List.of(bookmark), new CompletableFuture<>()),
                 application);
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.server.peers.ToServer;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;

@@ -1,19 +1,19 @@
 package dev.hawser.simulation.faults;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
-import java.util.Objects;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -64,7 +64,8 @@ final class DiskFaults {
         if (damaged.add(server)) {
             lostDisks.put(server.id(), new ArrayDeque<>());
         }
-        Objects.requireNonNull(lostDisks.get(server.id())).addFirst(server.disk().copy());
+        Objects.requireNonNull(lostDisks.get(server.id()))
+                .addFirst(server.disk().copy());
         awaitingRestart.add(server);
         harm.accept(server);
         return () -> {

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.operations;
 
-import dev.hawser.simulation.world.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.simulation.world.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,8 +3,6 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
-import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.server.admin.Json;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -26,7 +24,8 @@ class AwaitedWitnessTest {
             int replicas, int stores, int awaited) {
         story = new Scenario(Shape.plain(replicas, stores, 1));
         List<SimulatedServer> holders = holders();
-        List<SimulatedDisk> old = holders.stream().map(store -> store.disk().copy()).toList();
+        List<SimulatedDisk> old =
+                holders.stream().map(store -> store.disk().copy()).toList();
         assertThat(add()).isInstanceOf(Outcome.Committed.class);
         story.passMillis(200);
         for (int i = 0; i < old.size(); i++) {
@@ -118,7 +117,8 @@ class AwaitedWitnessTest {
     private Outcome<?> add() {
         SimulatedClient client = story.connect();
         Outcome<?> outcome = story.await(client.hawser()
-                .runAsync(tx -> client.share(story.shares.get(0)).counter("count").add(tx, 1)));
+                .runAsync(
+                        tx -> client.share(story.shares.get(0)).counter("count").add(tx, 1)));
         client.process().kill();
         return outcome;
     }

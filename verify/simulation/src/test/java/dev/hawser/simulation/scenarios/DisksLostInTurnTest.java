@@ -27,7 +27,8 @@ class DisksLostInTurnTest {
 
         // It starts alone, and so notes its loss at a time long before the others last heard of it.
         SimulatedServer store = stores.get(0);
-        Runnable reconnect = story.cluster.network().partition(store.host()::equals, host -> !host.equals(store.host()));
+        Runnable reconnect =
+                story.cluster.network().partition(store.host()::equals, host -> !host.equals(store.host()));
         store.swapDisk(first);
         store.start();
         story.passMillis(150);

@@ -36,7 +36,9 @@ class FormerVoterTest {
         former.start();
         story.passMillis(3_000);
 
-        assertThat(operator.replica(former, group)).as("a replica that has heard no witness").isEmpty();
+        assertThat(operator.replica(former, group))
+                .as("a replica that has heard no witness")
+                .isEmpty();
         heal.run();
         story.passMillis(3_000);
         assertThat(operator.replica(former, group).filter(status -> status.role() == Role.LEADER))

@@ -1,8 +1,8 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.ConnectionState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;

@@ -1,24 +1,20 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.hawser.server.gateway.lane.Bookmarks;
-import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.server.directory.Catalog;
-import java.util.Objects;
-import dev.hawser.kernel.wire.SignedBookmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
-import dev.hawser.Snapshot;
 import dev.hawser.TransactionId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Forgery;
 import dev.hawser.simulation.cluster.Shape;
@@ -29,15 +25,14 @@ import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Volumes are rolled back, which no store notices. Whoever has seen a lost commit stops its group, and builds nothing on it. */
@@ -178,15 +173,14 @@ class LostHistoryTest {
         SignedBookmark told = forgery.bookmarkIn(1);
         var further = new Bookmark(1, told.era(), told.index() + 1_000_000);
         Catalog catalog = cluster.gateways().get(0).catalog();
-        SignedBookmark forged =
-                switch (kind) {
-                    case FURTHER -> new SignedBookmark(further, told.signature());
-                    case OF_ANOTHER_ERA -> new SignedBookmark(new Bookmark(1, 7, further.index()), told.signature());
-                    case OF_ANOTHER_GROUP -> new SignedBookmark(new Bookmark(2, told.era(), told.index()), told.signature());
-                    case OF_ANOTHER_CLUSTER_WITH_THE_SAME_SECRET ->
-                        Objects.requireNonNull(catalog.secret()).sign(catalog.cluster() + 1, further);
-                    case OF_THE_DIRECTORY -> new SignedBookmark(new Bookmark(0, told.era(), told.index()), told.signature());
-                };
+        SignedBookmark forged = switch (kind) {
+            case FURTHER -> new SignedBookmark(further, told.signature());
+            case OF_ANOTHER_ERA -> new SignedBookmark(new Bookmark(1, 7, further.index()), told.signature());
+            case OF_ANOTHER_GROUP -> new SignedBookmark(new Bookmark(2, told.era(), told.index()), told.signature());
+            case OF_ANOTHER_CLUSTER_WITH_THE_SAME_SECRET ->
+                Objects.requireNonNull(catalog.secret()).sign(catalog.cluster() + 1, further);
+            case OF_THE_DIRECTORY -> new SignedBookmark(new Bookmark(0, told.era(), told.index()), told.signature());
+        };
 
         Forgery next = await(cluster.newClient(0).greetWith(forged));
         passSeconds(3);
@@ -401,7 +395,8 @@ class LostHistoryTest {
 
     private void assertStaysStopped(int group, String witness) {
         String stopped = "group " + group + " stays stopped";
-        assertThat(cluster.status().problems()).anyMatch(problem -> problem.startsWith(stopped) && problem.contains(witness));
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.startsWith(stopped) && problem.contains(witness));
         restartAll();
         passSeconds(10);
         assertThat(cluster.status().groups().get(group).leader()).isZero();

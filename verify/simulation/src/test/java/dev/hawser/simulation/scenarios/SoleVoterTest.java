@@ -12,7 +12,6 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each group has one replica, and the volume of one store is rolled back to a time before a commit. */
 class SoleVoterTest {
@@ -87,7 +86,8 @@ class SoleVoterTest {
 
         assertThat(problems()).isEmpty();
         SimulatedClient fresh = story.connect();
-        assertThat(fresh.share(share).counter("count").get(fresh.hawser().snapshot())).isZero();
+        assertThat(fresh.share(share).counter("count").get(fresh.hawser().snapshot()))
+                .isZero();
     }
 
     private void rollBackAll() {
@@ -96,7 +96,6 @@ class SoleVoterTest {
         }
         story.cluster.servers().forEach(SimulatedServer::start);
         story.passMillis(10_000);
-
     }
 
     private List<String> problems() {

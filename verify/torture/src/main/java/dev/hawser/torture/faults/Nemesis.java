@@ -1,15 +1,15 @@
 package dev.hawser.torture.faults;
 
-import dev.hawser.torture.referee.Load;
-import dev.hawser.rig.Operator;
 import dev.hawser.Hawser;
 import dev.hawser.launch.ServerProcess;
 import dev.hawser.rig.Diary;
 import dev.hawser.rig.Fleet;
 import dev.hawser.rig.Network;
+import dev.hawser.rig.Operator;
 import dev.hawser.rig.Waits;
 import dev.hawser.torture.referee.Client;
 import dev.hawser.torture.referee.Clients;
+import dev.hawser.torture.referee.Load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

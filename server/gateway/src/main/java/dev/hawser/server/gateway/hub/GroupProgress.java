@@ -1,9 +1,9 @@
 package dev.hawser.server.gateway.hub;
 
-import dev.hawser.server.directory.Catalog;
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.SignedBookmark;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Paths;
 import java.util.List;

@@ -1,11 +1,10 @@
 package dev.hawser.server.gateway.lane;
 
-import java.util.Objects;
-import dev.hawser.server.directory.Catalog;
-import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.peers.ToGroup;
@@ -13,6 +12,7 @@ import dev.hawser.server.peers.ToLane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

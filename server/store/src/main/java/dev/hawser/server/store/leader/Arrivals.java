@@ -146,7 +146,11 @@ final class Arrivals {
                 return;
             }
             asked = null;
-            patienceMicros = context.settings().askForVotesMicros() + 2 * (context.nowMicros() - askedAtMicros);
+            // A tick would have asked again after any longer wait, so that was this server's own pause.
+            long waitedMicros = Math.min(
+                    context.nowMicros() - askedAtMicros,
+                    patienceMicros + context.paths().silence().tickMicros());
+            patienceMicros = context.settings().askForVotesMicros() + 2 * waitedMicros;
             repeats = 0;
             // Once the share is sealed, it must arrive however full the heap is.
             boolean lacksRoom = context.heap().isClusterFull() && !piece.sealed();

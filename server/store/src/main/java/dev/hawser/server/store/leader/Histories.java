@@ -8,7 +8,6 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.GroupContext;
