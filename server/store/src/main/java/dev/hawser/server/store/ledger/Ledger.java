@@ -117,13 +117,6 @@ public final class Ledger {
                 .orElse(0);
     }
 
-    /** Returns all the groups that voted on the id's commit, or none if this one alone did or there is no record of a commit. */
-    public List<Integer> commitGroupsOf(TxId id) {
-        return verdictsOn(id).stream()
-                .flatMap(verdict -> verdict.groups().stream())
-                .toList();
-    }
-
     /** A commit on which several groups have voted. */
     public record SharedCommit(TxId id, long time, List<Integer> groups) {}
 

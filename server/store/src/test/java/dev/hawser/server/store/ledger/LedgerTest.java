@@ -11,8 +11,10 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,9 +72,12 @@ class LedgerTest {
         assertThat(restored.heldBytes()).isEqualTo(ledger.heldBytes());
         // Three of the widest fill a block, and each block may come to have a filter.
         assertThat(ledger.heldBytes()).isGreaterThan(bytes.get() + 333L * BirthFilter.BYTES);
+        Map<TxId, List<Integer>> groups = new HashMap<>();
+        restored.forEachSharedCommitAfter(0, commit -> groups.put(commit.id(), commit.groups()));
         for (int birth = 1; birth <= 3_000; birth++) {
             assertThat(restored.commitTimeOf(id(birth))).isEqualTo(birth + 20);
-            assertThat(restored.commitGroupsOf(id(birth))).isEqualTo(birth % 3 == 0 ? List.of() : kinds.get(birth % 3));
+            assertThat(groups.getOrDefault(id(birth), List.of()))
+                    .isEqualTo(birth % 3 == 0 ? List.of() : kinds.get(birth % 3));
         }
     }
 
