@@ -22,6 +22,8 @@ The options were reasoned, and only the last was built.
 So it is the groups that name the version, in their votes, and not the stores. A lane that is behind would otherwise stall at each change until its copy of the directory came, for no gain in safety. Groups log the version half a second after the directory, so gateways have as a rule heard by then.
 Joint majorities would allow any change at once. One store at a time keeps the two majorities nearly the same, and takes about 0.8 s for each.
 
+No change begins beside a group without a leader, as it could not end, and a new store that then died would stop the rounds. Nor is a running store dropped if that would leave half of the set dead.
+
 An order to grow can fail after the set has been filled. The set is then emptied again, or a cluster with one group would need its other stores for ever.
 
 ## A store that starts

@@ -9,6 +9,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.SingleFlight;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,18 @@ final class StoreChanges {
         // One group has members only for an order to grow, which is given the time that it may take.
         boolean awaitsGrowth =
                 next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
-        if (version == 0 || (!next.equals(layout.storeSet().members()) && !awaitsGrowth)) {
+        if (version == 0 || (!next.equals(layout.storeSet().members()) && !awaitsGrowth && areAllLed(layout))) {
             submit(new Command.ChangeStores(version, next));
         }
+    }
+
+    /** A change that cannot end would leave the rounds in need of two majorities. */
+    private boolean areAllLed(Layout layout) {
+        long sinceMicros =
+                control.loop().nowMicros() - control.paths().silence().suspectMicros();
+        return IntStream.rangeClosed(1, layout.groupCount())
+                .mapToObj(control.paths()::leaderOf)
+                .allMatch(leader -> leader != null && leader.heardAtMicros() >= sinceMicros);
     }
 
     private void finishChange(int groups) {

@@ -280,12 +280,8 @@ class OrderOfTimesTest {
     /** Its rounds still have a majority of the stores that it knows of, as those that were removed run on. */
     @Test
     void aGatewayThatHasMissedChangesOfTheSetGetsNoAttemptThrough() {
-        List<SimulatedServer> spares = Stream.generate(() -> story.cluster.addServer(true, false))
-                .limit(4)
-                .toList();
-        spares.forEach(SimulatedServer::start);
+        List<SimulatedServer> spares = addSpares();
         SimulatedServer stale = addGateway();
-        awaitMembers(7);
         SimulatedClient late = connect(stale, "share1");
         Runnable letItHear = Wiretap.starveOfDirectory(story.cluster, stale.id());
         spares.forEach(spare ->
@@ -301,11 +297,7 @@ class OrderOfTimesTest {
 
     @Test
     void deadStoresCanBeRemovedThoughTheyAreTheMajority() {
-        List<SimulatedServer> spares = Stream.generate(() -> story.cluster.addServer(true, false))
-                .limit(4)
-                .toList();
-        spares.forEach(SimulatedServer::start);
-        awaitMembers(7);
+        List<SimulatedServer> spares = addSpares();
         long earlier = commitAfterALeap();
         spares.forEach(story.cluster::retire);
         assertRefused(second, "share1");
@@ -320,11 +312,7 @@ class OrderOfTimesTest {
 
     @Test
     void drainedStoresCanBeSwitchedOffThoughTheyAreTheMajority() {
-        List<SimulatedServer> spares = Stream.generate(() -> story.cluster.addServer(true, false))
-                .limit(4)
-                .toList();
-        spares.forEach(SimulatedServer::start);
-        awaitMembers(7);
+        List<SimulatedServer> spares = addSpares();
 
         spares.forEach(spare ->
                 story.await(first.hawser().adminAsync("drain", Json.write(Order.forServer(spare.id())))));
@@ -335,6 +323,41 @@ class OrderOfTimesTest {
         spares.forEach(SimulatedServer::cutPower);
 
         commit(second, "share1");
+    }
+
+    @Test
+    void drainingAStoreThatTheMajorityNeedsStopsNoCommit() {
+        List<SimulatedServer> spares = addSpares();
+        spares.subList(0, 3).forEach(SimulatedServer::cutPower);
+        story.passMillis(3_000);
+
+        story.await(first.hawser()
+                .adminAsync("drain", Json.write(Order.forServer(spares.get(3).id()))));
+        story.passMillis(3_000);
+
+        commit(second, "share1");
+    }
+
+    @Test
+    void norDoesAStoreThatComesAndGoesBesideALostGroup() {
+        behind.cutPower();
+        story.passMillis(3_000);
+        SimulatedServer added = story.cluster.addServer(true, false);
+        added.start();
+        story.passMillis(3_000);
+
+        added.cutPower();
+
+        commit(first, "share2");
+    }
+
+    private List<SimulatedServer> addSpares() {
+        List<SimulatedServer> spares = Stream.generate(() -> story.cluster.addServer(true, false))
+                .limit(4)
+                .toList();
+        spares.forEach(SimulatedServer::start);
+        awaitMembers(7);
+        return spares;
     }
 
     private void awaitMembers(int count) {
