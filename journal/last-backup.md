@@ -20,6 +20,6 @@ The backup still holds no outcomes. They can be resolved on the old cluster whil
 
 ## Checks
 
-- `ReadOnlySpell` gives the order amid the simulation's random faults and moves, and demands that no commit lies beyond the time that the status names. By itself it passed 500 seeds, half of them harsh.
+- `ReadOnlySpell` gives the order amid the simulation's random faults and moves, and demands that no commit lies beyond the time that the status names. By itself it passed 1,100 seeds, half of them harsh.
 - Three real servers with ten groups on four busy cores, and 16 threads of transfers between groups: the restored cluster equalled the 2,096 confirmed transfers. With a server paused and killed during the command, and all killed after it, it equalled the 1,707 confirmed ones, and all 16 unknowns resolved as not written.
-  The command took 8.4 and 8.5 s, of which the start of its JVM and its connection took the first half.
+  The command took 8.4 and 8.5 s, of which the start of its JVM and its connection took the first half. A repeat with the faults took 7.0 s, and a run with 200 MB of data 13.5 s. Both restored exactly the confirmed transfers.

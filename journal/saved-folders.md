@@ -15,7 +15,7 @@ adopted, fenced and unused ids, and shares that were moved, deleted and made aga
 | `single` | One server | 16, 0, 17 | 32, 28 | 246 |
 | `secured` | Three stores and a gateway, with tokens | 6, 9, 10 | 10, 50 | 772 |
 | `in-doubt` | Five stores. Group 1 lost its majority first, so parked attempts are in a checkpoint. It has no other checkpoint | 7, 3, 13 | 3, 40 | 335 |
-| `moving` | Killed about 150 ms after the order to move a share of 18 MB. No checkpoints | 12, 1, 2 | 5, 51 | 313 |
+| `moving` | Killed while the directory had a share of 18 MB as moving. No checkpoints | 12, 1, 2 | 5, 51 | 313 |
 | `forced` | The directory and all groups were forced twice, before and after their checkpoints | 1, 7, 4 | 27, 44 | 400 |
 
 The prepared attempts were counted once, by a print in the first leader after the start. Backups are saved from 0.2.0 (format 1), 022522e1 and 0.3.0 (both format 2). Before, only one of format 1 was, with two objects.
@@ -29,7 +29,14 @@ Not in the sets: wide fences and denials for a full heap, replicas that are movi
 - **Expected values** are what the clients were told, and for the load a model of the transfers. A dump of raw bytes would forbid a later conversion that users cannot see.
 - **The migration converts nothing.** Format 6 only adds tags. The server replaces the two copies of the directory before any other write, and 0.3.0 refuses the folder from the first of those on. Raising the format only with the first new record
   would allow a way back for longer, but the first leader of each group writes one. `OlderFolderTest` cuts the power before each of the first 16 changes to the disk.
-- **A wrong guess:** that the time of day would expire the saved outcomes. They age by the time that the groups have run, and a store's guess at its downtime is capped at 30 days.
+- **The time of day** does not expire the saved outcomes, as they age by the time that the groups have run. The test makes its certificates afresh.
+
+## Checked once, by hand
+
+- `single`, `secured` and `in-doubt` pass with the time of day twelve years on, by libfaketime.
+- `moving` and `forced` pass after eight first starts that were killed between 0.5 and 4 s, and with one server started 6 s before the others.
+- 0.3.0 then exits with 78 on such a folder, and changes no byte.
+- The generator also runs against the present build, and the two of its sets that were tried pass.
 
 ## Cost
 
