@@ -9,3 +9,4 @@ None was removed or weakened.
 | `outcomes.test.ts` | The case of a full cluster also runs for a read-only one |
 | `LargeSharesTest`, `ScriptedCatalog`, `LoneServer` | They fill in the new field or method |
 | The simulation | Some runs that had no third act now end with `ReadOnlySpell`. What they do before it is unchanged |
+| `BackupTest.aRestoreHoldsOnlyAPartOfTheDataAtATime` | Its spy takes the snapshot on another thread, as a body may no longer take one |

@@ -445,8 +445,13 @@ class BackupTest {
                     file,
                     () -> spying(
                             client,
+                            // Some calls come from inside a body, where no snapshot may be taken.
                             call -> mostOpen.accumulateAndGet(
-                                    client.snapshot().shares().size(), Math::max)));
+                                    CompletableFuture.supplyAsync(client::snapshot)
+                                            .join()
+                                            .shares()
+                                            .size(),
+                                    Math::max)));
 
             assertThat(mostOpen).hasValueBetween(1, 2);
             Hawser hawser = restored.connect();
