@@ -12,6 +12,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [tunables](tunables.md) | How do hundreds of constants become 60 tunables, and what did drawing them at random find? |
 | [counts](counts.md) | Is 0.3.0 smaller than 0.2.0? |
 | [adopting-ids](adopting-ids.md) | What if two processes run different work under one id? |
+| [owners-of-ids](owners-of-ids.md) | How are two identities kept from fencing each other's ids? |
+| [order-without-clocks](order-without-clocks.md) | How are commits in different groups ordered if no clock is trusted? |
 | [range-reads](range-reads.md) | How is a range validated without looking at what is in it? |
 | [conflicts-within-a-process](conflicts-within-a-process.md) | What if a transaction's rivals are in its own process? |
 | [overload](overload.md) | Where should work wait when there is too much of it, and who is refused? |
@@ -31,12 +33,18 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [turns](turns.md) | What happens to a transaction that loses, and how fast can one object change hands? |
 | [passing-turns](passing-turns.md) | Why would a backlog on neighbouring keys not drain? |
 | [kept-places](kept-places.md) | Who is served when a round of the queue outlasts the deadline? |
+| [never-guessing](never-guessing.md) | How do unknown fields survive without a guess at where a record came from? |
+| [unknown-fields-in-typescript](unknown-fields-in-typescript.md) | How does a client without types keep fields that it does not know? |
+| [judging-guards](judging-guards.md) | Who can say whether a guard is true, if the servers know no types? |
+| [calls-that-destroy](calls-that-destroy.md) | Which plain calls destroyed data in silence, and what do they do now? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [giving-raft-back](giving-raft-back.md) | Can a library run our consensus through its public interfaces, and which one? |
 | [write-ahead-log](write-ahead-log.md) | How do all of a server's groups share one fast fsync? |
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
+| [votes-and-witnesses](votes-and-witnesses.md) | Which disks may vote, and who may say that a group has lost commits? |
+| [deleting-the-force](deleting-the-force.md) | What went with `force-rejoin`, and what had to stay? |
 | [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |
 | [slow-spells](slow-spells.md) | How is a cluster that is slow for a moment told from one that is overloaded? |
 | [piles-of-unknowns](piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? |
@@ -47,6 +55,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [polling](polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? |
 | [lone-commit](lone-commit.md) | Where does the time of a single commit go? |
 | [transport](transport.md) | Which thread serves a socket, and what does TLS cost? |
+| [browsers-and-tls](browsers-and-tls.md) | Why could Chromium not connect to a secured cluster? |
 | [cost-of-tls](cost-of-tls.md) | What does TLS cost a whole cluster under the port's load? |
 | [hot-handoff](hot-handoff.md) | How fast can one object pass from writer to writer across machines? |
 | [racing-turns](racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? |
@@ -71,11 +80,15 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [versions](versions.md) | How do we know that a format has changed? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
+| [last-backup](last-backup.md) | How does a backup before a move leave nothing behind? |
+| [offline-recovery](offline-recovery.md) | How is a new cluster founded from the folders that survive? |
+| [saved-folders](saved-folders.md) | How does every build show that it opens what earlier ones stored? |
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
 | [new-user-trial](new-user-trial.md) | What happens when a stranger writes a service and a page from the documents alone? |
 | [containers](containers.md) | Who creates a cluster of containers, and why did a restarted one take 30 s? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
+| [a-quicker-build](a-quicker-build.md) | Why did the build take half an hour? |
 | [models](models.md) | What does trying every order of events find, that random faults do not? |
 | [rig](rig.md) | What do torture and audit share, and what stays apart? |
 | [review](review.md) | What did reading find that the simulation did not? |
