@@ -324,21 +324,33 @@ test('a process that wakes and finds no gateway refuses within two seconds', asy
 test('copies are never mixed with those of another cluster', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   gateway.breakLink();
-  await gateway.welcome(43n);
+  await gateway.refuseAsForeign();
 
   expect(hawser.state).toBe('closed');
+});
+
+test('a process moves over to a recovered cluster that welcomes it, and names only that one from then on', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  gateway.breakLink();
+  await gateway.welcome(43n);
+  expect(gateway.namedCluster).toBe(42n);
+  expect(hawser.state).toBe('connected');
+
+  gateway.breakLink();
+  await gateway.welcome(43n);
+  expect(gateway.namedCluster).toBe(43n);
 });
 
 test('an address that now leads to another cluster is passed over, until all do', async () => {
   const { gateway, hawser } = await ScriptedGateway.start(['gateway:1', 'gateway:2']);
   gateway.breakLink();
-  await gateway.welcome(43n);
+  await gateway.refuseAsForeign();
   await gateway.welcome();
   expect(hawser.state).toBe('connected');
 
   gateway.breakLink();
-  await gateway.welcome(43n);
+  await gateway.refuseAsForeign();
   await vi.advanceTimersByTimeAsync(100);
-  await gateway.welcome(43n);
+  await gateway.refuseAsForeign();
   expect(hawser.state).toBe('closed');
 });

@@ -371,9 +371,7 @@ export class Connection {
     this.#chooser.onHeard();
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
-      if (this.#cluster !== 0n && this.#cluster !== message.cluster) {
-        return this.#onOtherCluster(`Gateway ${session.url} belongs to another cluster.`);
-      }
+      // It may name a new cluster, which was recovered without loss from ours. The old one then refuses that id.
       this.#cluster = message.cluster;
       this.#addresses.onWelcomed();
       this.probes.onWelcome();

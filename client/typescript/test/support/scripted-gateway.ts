@@ -82,6 +82,21 @@ export class ScriptedGateway {
     await this.#say(new Writer().byte(1).i64(cluster).varint(0).varint(50).varint(0).varint(commitLimit));
   }
 
+  /** Waits for the process to dial, and refuses it as one of another cluster. */
+  async refuseAsForeign(): Promise<void> {
+    await vi.advanceTimersByTimeAsync(100);
+    this.#listeners.get('open')!({ data: undefined });
+    await vi.advanceTimersByTimeAsync(0);
+    await this.#say(new Writer().byte(2).byte(2).string('This is another cluster.'));
+  }
+
+  /** The cluster that the process named in its last hello. */
+  get namedCluster(): bigint {
+    const hello = new Reader(this.packets[0]!);
+    hello.raw(2); // The kind and the version.
+    return hello.i64();
+  }
+
   breakLink(): void {
     this.#listeners.get('close')!({ data: undefined });
   }

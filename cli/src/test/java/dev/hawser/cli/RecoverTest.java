@@ -4,6 +4,7 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
@@ -47,8 +48,20 @@ class RecoverTest {
             // Group 1 then logs a version of the set of stores that the recovered cluster does not have.
             hawser("grow", "-c", cluster.addresses(), "--groups", 2).succeeded();
             hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
-            recoverWithoutLoss();
-            recoverFromOneOldFolder();
+            try (Hawser running = Hawser.connect(cluster.addresses())) {
+                running.create(List.of("yard", "berth"));
+                recoverWithoutLoss();
+                while (running.state() != ConnectionState.CONNECTED) {
+                    assertThat(running.state()).isNotEqualTo(ConnectionState.CLOSED);
+                    Thread.sleep(100);
+                }
+                long boxes = running.transact(running.open("berth").counter("boxes")::get);
+                assertThat(boxes).isEqualTo(MOVES);
+                recoverFromOneOldFolder();
+                while (running.state() != ConnectionState.CLOSED) {
+                    Thread.sleep(100);
+                }
+            }
         }
     }
 

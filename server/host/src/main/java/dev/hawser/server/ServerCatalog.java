@@ -137,6 +137,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public List<Long> predecessors() {
+        Directory directory = control.copy().latest();
+        return directory == null ? List.of() : directory.provenance().predecessors();
+    }
+
+    @Override
     public IdRanges closedShares() {
         Directory directory = control.copy().latest();
         return directory == null ? IdRanges.NONE : directory.provenance().closedShares();

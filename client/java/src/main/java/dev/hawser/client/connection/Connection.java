@@ -12,12 +12,16 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a session with some gateway. Its {@link AddressBook} says which to dial when it has none, its {@link RouteChooser} when to leave
  * the one that it has, and its {@link Health} how well that goes.
  */
 public final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
     private final ConnectionTuning tuning;
     private final Loop loop;
     private final Dialer dialer;
@@ -377,8 +381,11 @@ public final class Connection {
 
     private void onWelcome(Session from, ToProcess.Welcome welcome) {
         if (cluster != 0 && cluster != welcome.cluster()) {
-            onGoodbye(from, new Problem(Problem.Code.WRONG_CLUSTER, "It belongs to another cluster."));
-            return;
+            // A gateway welcomes a process of another cluster only if it has all of that. The old one refuses the new
+            // id.
+            LOG.info(
+                    "Moved over to cluster {}, which was recovered without loss from the one before.",
+                    "%016x".formatted(welcome.cluster()));
         }
         cluster = welcome.cluster();
         addresses().onWelcomed();

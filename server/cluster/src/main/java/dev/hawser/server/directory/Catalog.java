@@ -32,6 +32,9 @@ public interface Catalog extends Roster {
     /** See {@link Provenance#outcomesFrom}. It is 0 unless the cluster was restored from a backup, or recovered with a loss. */
     long outcomesFrom();
 
+    /** See {@link Provenance#predecessors}. */
+    List<Long> predecessors();
+
     /** See {@link Provenance#closedShares}. */
     IdRanges closedShares();
 
@@ -55,9 +58,14 @@ public interface Catalog extends Roster {
         return Objects.requireNonNull(secret()).sign(cluster(), bookmark);
     }
 
-    /** Tells whether a gateway of this cluster has given the bookmark out. */
+    /** Tells whether a gateway of this cluster, or of a predecessor, has given the bookmark out. */
     default boolean hasSigned(SignedBookmark signed) {
-        return sign(signed.bookmark()).equals(signed);
+        // What a predecessor has committed, this cluster must have too.
+        return sign(signed.bookmark()).equals(signed)
+                || predecessors().stream()
+                        .anyMatch(earlier -> Objects.requireNonNull(secret())
+                                .sign(earlier, signed.bookmark())
+                                .equals(signed));
     }
 
     /** Returns why this server serves only operators, if it has met another {@link History}. */

@@ -85,11 +85,11 @@ public final class OfflineDirectory implements SealedLog.Player {
             @Nullable IdRanges closedShares) {
         DirectoryState old = Objects.requireNonNull(state);
         Directory before = old.directory();
-        Succession earlier = before.provenance().succession();
+
         Succession succession;
         if (closedShares == null) {
             List<Long> predecessors = new ArrayList<>(List.of(before.cluster()));
-            predecessors.addAll(earlier == null ? List.of() : earlier.predecessors());
+            predecessors.addAll(before.provenance().predecessors());
             succession = new Succession(
                     predecessors,
                     before.provenance().outcomesFrom(),

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.shares.IdRanges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,9 @@ public record Provenance(
         this(phase, backup, startTime, null);
     }
 
-    /** Tells whether this cluster has everything that the other one has committed, or ever will. */
-    public boolean succeeds(long cluster) {
-        return succession != null && succession.predecessors().contains(cluster);
+    /** Returns the clusters of which this one has everything that they have committed, or ever will. Their clients may move over. */
+    public List<Long> predecessors() {
+        return succession == null ? List.of() : succession.predecessors();
     }
 
     /** Returns the birth below which an id may have committed in an earlier cluster, without a record in this one. */

@@ -83,6 +83,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public List<Long> predecessors() {
+        return List.of();
+    }
+
+    @Override
     public IdRanges closedShares() {
         return IdRanges.NONE;
     }

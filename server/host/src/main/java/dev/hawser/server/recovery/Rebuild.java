@@ -56,8 +56,9 @@ public final class Rebuild {
             }
         }
         lastTime = findLastTime();
+        groups.values().forEach(group -> group.leapTo(lastTime + LEAP_MICROS));
         losses = reconcile();
-        groups.values().forEach(group -> group.begin(lastTime + LEAP_MICROS, groups.size()));
+        groups.values().forEach(group -> group.begin(groups.size()));
     }
 
     public Losses losses() {

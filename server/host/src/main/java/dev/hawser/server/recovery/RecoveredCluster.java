@@ -111,7 +111,7 @@ public record RecoveredCluster(Archive archive, long predecessor, Directory dire
                     ("it belongs to %s, and this file was recovered from cluster %s. Nothing in it was changed. To give that"
                                     + " folder up, run 'hawser recover seal' on it first")
                             .formatted(found.describe(), Directory.nameOf(predecessor)));
-        } else if (!directory.provenance().succeeds(predecessor)
+        } else if (!directory.provenance().predecessors().contains(predecessor)
                 && entry != null
                 && entry.member().store()) {
             throw new IOException(

@@ -18,12 +18,13 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Violation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of its own runs through random faults, and an operator recovers it from some of its folders. The other servers run on, with
- * a whole network. If the recovery claims to have lost nothing, the oracles judge both clusters as one. Otherwise all that is missing must
+ * a whole network. If the recovery claims to have lost nothing, its processes must move over, and the oracles judge both clusters as one. Otherwise all that is missing must
  * be what it named.
  */
 public final class Disaster {
@@ -32,6 +33,8 @@ public final class Disaster {
     private final SimulatedCluster cluster;
     private final Stage stage;
     private final SimulatedRecovery recovery;
+    private final Crowd crowd;
+    private final List<SimulatedServer> firstGateways;
     private final List<SimulatedServer> sealed = new ArrayList<>();
 
     public Disaster(Dice dice, Timeline timeline) {
@@ -42,6 +45,9 @@ public final class Disaster {
         cluster = new SimulatedCluster(shape, dice.fork(), timeline);
         stage = Stage.set(cluster, shape.groups() + dice.between(0, 2), dice.fork());
         recovery = new SimulatedRecovery(cluster, dice.fork());
+        stage.planShares(dice.between(0, 2));
+        crowd = new Crowd(cluster, stage.audit(), Mix.draw(dice, stage.shares(), false), dice.fork());
+        firstGateways = cluster.gateways();
     }
 
     /** Returns what the recovery said may be lost, or null if the folders had no directory and it refused. */
@@ -59,11 +65,20 @@ public final class Disaster {
         timeline.note(losses::toString);
         Violation.require(
                 losses.isEmpty() || !isMinorityLost, () -> "with a minority of the disks lost, it reports " + losses);
-        recovery.install(rebuild, chooseServers());
+        List<SimulatedServer> servers = chooseServers();
+        // Processes find the new cluster only at an address that they know.
+        boolean movesOver = losses.isEmpty() && !Collections.disjoint(servers, firstGateways);
+        if (!movesOver) {
+            crowd.stop();
+            crowd.clients().forEach(client -> client.process().kill());
+        }
+        recovery.install(rebuild, servers);
         if (losses.isEmpty()) {
-            new Recovery(stage).play(List.of());
-            stage.audit().judge();
+            timeline.runFor(dice.scaled(Micros.ofMillis(500), Micros.ofSeconds(4)));
+            crowd.stop();
+            new Recovery(stage).play(crowd.clients());
             churn.check();
+            stage.audit().judge();
         } else {
             new LossCheck(stage, losses, sharesMove).play();
         }
@@ -72,12 +87,12 @@ public final class Disaster {
 
     /** Tells whether shares may have moved. */
     private boolean runUntilSealed(boolean isMinorityLost) {
-        stage.planShares(dice.between(0, 2));
+
         boolean balancing = dice.chance(0.2);
         if (balancing) {
             cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1, 0));
         }
-        var crowd = new Crowd(cluster, stage.audit(), Mix.draw(dice, stage.shares(), false), dice.fork());
+
         for (int left = dice.between(2, 4); left > 0; left--) {
             crowd.add();
         }
@@ -119,8 +134,7 @@ public final class Disaster {
         if (mover != null) {
             mover.stop();
         }
-        crowd.stop();
-        crowd.clients().forEach(client -> client.process().kill());
+
         return mover != null || balancing;
     }
 

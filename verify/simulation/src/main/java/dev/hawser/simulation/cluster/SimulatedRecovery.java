@@ -93,7 +93,7 @@ public final class SimulatedRecovery {
             for (SimulatedServer server : servers) {
                 install(RecoveredCluster.open(file), server);
             }
-            cluster.succeed(id, servers, Rebuild.LEAP_MICROS);
+            cluster.goOnAs(id, servers, Rebuild.LEAP_MICROS);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

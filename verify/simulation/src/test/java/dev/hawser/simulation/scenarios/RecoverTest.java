@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.ConnectionState;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Provenance;
@@ -151,10 +152,52 @@ class RecoverTest {
         story.cluster.awaitReady();
         Provenance fourth = recover(story, 1, 2, 3).directory().provenance();
 
-        assertThat(List.of(first, first + 1)).allMatch(third::succeeds);
+        assertThat(third.predecessors()).containsExactly(first + 1, first);
         assertThat(third.outcomesFrom()).isZero();
-        assertThat(List.of(first, first + 1, first + 2)).noneMatch(fourth::succeeds);
+        assertThat(fourth.predecessors()).isEmpty();
         assertThat(fourth.outcomesFrom()).isEqualTo(fourth.startTime());
+    }
+
+    @Test
+    void aProcessMovesOverOnlyIfNothingIsLost() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient client = story.connect();
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(client, lists);
+
+        recover(story, 1, 2);
+        story.cluster.awaitReady();
+        story.passMillis(2_000);
+        story.append(client, lists);
+        assertThat(story.length(client, lists.get(0))).isEqualTo(2);
+
+        recover(story, 1);
+        story.cluster.await(
+                () -> client.hawser().state() == ConnectionState.CLOSED, Micros.ofSeconds(20), () -> "it is refused");
+    }
+
+    @Test
+    void aProcessThatHasMovedOverNeverGoesBack() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient client = story.connect();
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(client, lists);
+        story.passMillis(1_100);
+        List<SimulatedDisk> snapshots = story.cluster.servers().stream()
+                .map(server -> server.disk().copy())
+                .toList();
+        long oldId = story.gateway().catalog().cluster();
+        recover(story, 1, 2);
+        story.cluster.awaitReady();
+        story.passMillis(2_000);
+        story.append(client, lists);
+
+        story.cluster.servers().forEach(server -> server.swapDisk(snapshots.get(server.id() - 1)));
+        story.cluster.goOnAs(oldId, story.cluster.servers(), 0);
+
+        story.cluster.await(
+                () -> client.hawser().state() == ConnectionState.CLOSED, Micros.ofSeconds(20), () -> "it is refused");
+        assertThat(story.length(client, lists.get(0))).isEqualTo(2);
     }
 
     @Test

@@ -214,12 +214,16 @@ final class Connection implements Link.Listener {
                     "the client speaks protocol version %d, and the gateway %d: use the client library of the servers' release"
                             .formatted(hello.version(), ToGateway.VERSION));
         }
+        // A process trusts any welcome. A gateway is closed until it knows its cluster, so that is asked first.
+        Problem closedBecause = services.reception().whyClosed();
         long cluster = services.catalog().cluster();
-        if (hello.cluster() != 0 && cluster != 0 && hello.cluster() != cluster) {
+        if (hello.cluster() != 0
+                && cluster != 0
+                && hello.cluster() != cluster
+                && !services.catalog().predecessors().contains(hello.cluster())) {
             return new Problem(
                     Code.WRONG_CLUSTER, "this is not the cluster that the client's copies came from; connect afresh");
         }
-        Problem closedBecause = services.reception().whyClosed();
         if (closedBecause != null && !(hello.operator() && admitsOperator(hello, closedBecause))) {
             return closedBecause;
         }

@@ -73,9 +73,16 @@ public final class OfflineGroup implements SealedLog.Player {
         Applier.apply(state, state.index + 1, new Batch(stamp, 0, commands));
     }
 
-    /** Readies it for a cluster with so many data groups, whose times start here. Nothing may be undecided any more. */
-    public void begin(long startTime, int groupCount) {
+    /**
+     * Moves on to the new cluster's time. It comes before any other change, as the last leader has pledged times beyond its log, and
+     * a process whose view is there would miss an entry below it.
+     */
+    public void leapTo(long startTime) {
         log(startTime, List.of());
+    }
+
+    /** Readies it for a cluster with so many data groups. Nothing may be undecided any more. */
+    public void begin(int groupCount) {
         // The directory may have lost groups and versions that these name. No ticket to delete a share outlives the
         // leap of time.
         state.highestPartner = Math.min(state.highestPartner, groupCount);
