@@ -15,7 +15,7 @@ The rules are in [votes and witnesses](../votes-and-witnesses.md).
 | `DataFolderTest.aGroupWaitsForTheOnlyReplicaThatHasItsLastCommits` | `status` says to start the server | It names the empty disk, as starting the server no longer helps |
 | `DataFolderTest.copiedFolders…`, `DamagedLogsTest.serversThatAllDroppedLogStopAndSaySo` | | The words of `status` |
 | `DurabilityTest`, the two about a forgetful replica | The server that remembers was killed | It is frozen, as its restart would need the third vote |
-| `StormTest`, the seeds, torture and the audit | A lost disk always healed | The same faults. If a group then needs that vote, the lost disk is given back, and all the old demands follow. Outside the storms, that happens only once `status` says "stays stopped". After a lost disk, the seeds allow 30 s for both |
+| `StormTest`, the seeds, torture and the audit | A lost disk always healed | The same faults. If a group then needs that vote, the lost disk is given back or the loss is hidden, and all the old demands follow. Outside the storms, that happens only once `status` says "stays stopped". After a lost disk, the seeds allow 30 s for both |
 
 ## A lost bookmark stops the group
 

@@ -165,6 +165,7 @@ final class StatusDigest {
         // To start servers would be the wrong advice if a fork has stopped it.
         groups.stream()
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
+                .filter(group -> !group.awaitsOnlyWitnesses())
                 .forEach(group -> group.trouble().ifPresent(problems::add));
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())

@@ -132,6 +132,17 @@ final class SurveyedGroup {
                         .toList());
     }
 
+    /** Tells whether all its servers run, but one has yet to hear from its witnesses. That server's own problem says what to do. */
+    boolean awaitsOnlyWitnesses() {
+        return replies.keySet().containsAll(entry.holders())
+                && entry.holders().stream()
+                        .anyMatch(server -> Objects.requireNonNull(replies.get(server))
+                                        .report()
+                                        .witnesses()
+                                        .count()
+                                > 0);
+    }
+
     /** Says what is unavailable and what recovery needs, if the group has no leader. */
     Optional<String> trouble() {
         if (leader != 0) {

@@ -90,6 +90,10 @@ public final class SimulatedServer {
         return isUp() && running != null && running.isReady();
     }
 
+    boolean hasStarted() {
+        return isUp() && running != null;
+    }
+
     /** Returns the directory as the running server sees it. */
     public Catalog catalog() {
         return Objects.requireNonNull(running).catalog();

@@ -6,9 +6,7 @@ import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +20,9 @@ import java.util.function.Consumer;
  * Disks that fail, and disks that lie about the past. A disk that has lost confirmed data counts as damaged until its
  * server has caught up, and at most a minority is damaged at once: more than that, no system could survive.
  *
- * <p>A group stays stopped if it needs the vote of such a disk. Once the status says so, the server's earlier disk turns up again, so that
- * the run goes on with the same cluster.
+ * <p>A group stays stopped if it needs the vote of such a disk. So that the run goes on with the same cluster, the loss is hidden once the
+ * status says so, which a minority may get away with. The server's earlier disk and its present one take turns, without their notes of a
+ * loss: the first may lack groups that were added since, and damage on the second may be found again.
  */
 final class DiskFaults {
     private static final long WATCH_MICROS = Micros.ofSeconds(2);
@@ -36,7 +35,8 @@ final class DiskFaults {
     private final Set<SimulatedServer> damaged = new LinkedHashSet<>();
     private final List<SimulatedServer> awaitingRestart = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
-    private final Map<Integer, Deque<SimulatedDisk>> lostDisks = new HashMap<>();
+    private final Map<Integer, SimulatedDisk> lostDisks = new HashMap<>();
+    private boolean triesLostDisks;
     private boolean stopped;
 
     DiskFaults(SimulatedCluster cluster, Ambush ambush, Dice dice, BooleanSupplier replicasMayMove) {
@@ -62,10 +62,8 @@ final class DiskFaults {
             return Fault.NOTHING;
         }
         if (damaged.add(server)) {
-            lostDisks.put(server.id(), new ArrayDeque<>());
+            lostDisks.put(server.id(), server.disk().copy());
         }
-        Objects.requireNonNull(lostDisks.get(server.id()))
-                .addFirst(server.disk().copy());
         awaitingRestart.add(server);
         harm.accept(server);
         return () -> {
@@ -100,14 +98,14 @@ final class DiskFaults {
         if (stopped || status.problems().stream().noneMatch(problem -> problem.contains("stays stopped"))) {
             return;
         }
+        triesLostDisks = !triesLostDisks;
         for (SimulatedServer server : damaged) {
             if (server.isUp() && !server.isReady()) {
-                note(server + "'s lost disk has turned up, as " + status.problems());
-                // It may have lost several in a row, which are tried in turn.
-                Deque<SimulatedDisk> lost = Objects.requireNonNull(lostDisks.get(server.id()));
-                SimulatedDisk found = lost.getFirst().copy();
-                lost.addLast(lost.removeFirst());
-                // The server may have written more to another disk, and its witnesses would hold that against this one.
+                note(server + "'s " + (triesLostDisks ? "lost" : "present") + " disk passes for whole, as "
+                        + status.problems());
+                SimulatedDisk found =
+                        (triesLostDisks ? Objects.requireNonNull(lostDisks.get(server.id())) : server.disk()).copy();
+                status.groups().forEach(group -> found.remove("group-" + group.group() + ".incomplete"));
                 found.remove("witness");
                 server.swapDisk(found);
                 server.start();

@@ -40,7 +40,8 @@ class AwaitedWitnessTest {
                 .map(SimulatedServer::id)
                 .toList();
         assertThat(story.cluster.status().problems())
-                .anyMatch(problem -> problem.contains("until %d of servers %s have said".formatted(awaited, others)));
+                .anyMatch(problem -> problem.contains("until %d of servers %s have said".formatted(awaited, others)))
+                .noneMatch(problem -> problem.startsWith("group 1 "));
 
         answer.run();
         assertNoLeaderFor(10, holders);
