@@ -41,7 +41,22 @@ It cannot see a volume that was rolled back if no sealed folder remembers more. 
 - I decided prepared attempts at each group's last logged time, and leapt afterwards. A leader pledges up to 25 ms beyond its log, so a client that moved over had a view above the entry that lifted a doubt, and kept that doubt for ever. The third seed with surviving clients found it.
 - The report printed ids in the servers' form, which an operator could not have found in an application's log. The simulation noticed, by failing to match them.
 
+## What the simulation shows
+
+Of 1,500 new runs of `Disaster`, 975 claimed no loss, 521 named one (124 with torn commits, 61 with a lost move), and 4 had no directory. All passed. To see that the act can fail, I broke the code five ways, and ran 80 seeds each:
+
+| Change | Runs that fail |
+|---|---|
+| One sound voter counts as a majority | 13 |
+| A data group's log ends where it is known to be committed | 5 |
+| Ids resolve after a loss as they do without one | 28 |
+| No commit is named as torn | 1 |
+| A group keeps the old cluster's version of the set of stores | 12 |
+
+The last was a real bug for some minutes, when that set was new: the recovered cluster then answered nobody.
+
 ## Time
+
 
 2,000,000 objects of 256 bytes in 400 shares and 6 groups, on three servers with heaps of 3.8 GB, killed after 25 s of commits across groups. One disk was removed. All processes shared four cores of a machine whose load was 53 to 61, with Java 17, and the files were in the page cache.
 The two seals ran side by side, and so did the three installations. Each run recovered the result of the one before. Seconds from the first command:

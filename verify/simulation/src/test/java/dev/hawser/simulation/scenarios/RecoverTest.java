@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ConnectionState;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.simulation.acts.Disaster;
@@ -16,7 +20,9 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.workload.Job;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -121,6 +127,43 @@ class RecoverTest {
         story.cluster.awaitReady();
         assertThat(story.length(story.cluster.connect(story.cluster.newOperatorsTool(), story.shares), lists.get(0)))
                 .isOne();
+    }
+
+    @Test
+    void sharesThatTheDirectoryHasLostAreKeptUnderNewNamesAndLostGroupsAreNamed() throws IOException {
+        var story = new Scenario(1, 2, 2);
+        SimulatedServer survivor = story.leaderOf(story.shares.get(1));
+        SimulatedDisk early = survivor.disk().copy();
+        SimulatedClient client = story.connect();
+        story.await(client.hawser().adminAsync("grow", "{\"groups\":3}"));
+        List<String> later = List.of("x", "y", "z");
+        later.forEach(name -> story.cluster.connect(client, List.of(name)));
+        for (int group = 1; group <= 3; group++) {
+            story.await(client.hawser().adminAsync("move", Json.write(Order.forMove(later.get(group - 1), group))));
+        }
+        story.passMillis(2_000);
+        List<ListId> lists = story.newLists(later);
+        story.append(client, lists);
+        client.process().kill();
+        story.passMillis(100);
+        survivor.cutPower();
+        var process = new SimulatedProcess(story.cluster.timeline(), new Dice(1), "fault", 1);
+        Directory old = Objects.requireNonNull(new DirectoryFile(early.mount(process)).load());
+        new DirectoryFile(survivor.disk().mount(process)).save(old);
+
+        Losses losses = recover(story, survivor.id()).losses();
+
+        assertThat(losses.groupNumbers()).containsExactly(0, 1, 3);
+        assertThat(losses.torn())
+                .singleElement()
+                .satisfies(torn -> assertThat(torn.missingFrom()).containsExactly(1, 3));
+        story.cluster.awaitReady();
+        List<String> names = losses.nameless().stream().map(ShareEntry::name).toList();
+        SimulatedClient operator = story.cluster.connect(story.cluster.newOperatorsTool(), names);
+        assertThat(names)
+                .filteredOn(name ->
+                        story.length(operator, new ListId(name, lists.get(1).key())) == 1)
+                .hasSize(1);
     }
 
     @Test
