@@ -44,5 +44,5 @@ The last row was measured first, and showed no gain, because 0.3.0 read the key 
 
 Every guarded update decodes its object once or twice in the client. A denial is judged on the connection's loop, which so runs a record's constructor.
 
-A constructor may work a guarded field out from other fields. If it is seen to change the field, the guard expects all fields. If it leaves the field alone on the copy's object, and would change it on the leader's, the guard passes on the stored value.
-Nothing outside the constructor can tell what it depends on, and expecting all fields always would be the second option above. The guide says to guard those fields too.
+A constructor may work a guarded field out from other fields. If it is seen to change the field, the guard expects all fields. If it leaves the field alone on the copy's object, and would change it on the leader's, the guard passed on the stored value.
+Nothing outside the constructor can tell what it depends on, and expecting all fields always would be the second option above. That wrong answer was [closed afterwards](bugs/a-guard-on-a-derived-field.md), by reading the constructor.

@@ -118,6 +118,17 @@ class DeniedGuardTest extends ClientStory {
     }
 
     @Test
+    void alsoIfItsKeyWasRead() {
+        var call = client.runAsync(tx -> {
+            read(tx, "yard", "slot");
+            ObjectMapper.of(OldBill.class).update(Raw.writer(tx, "yard"), SLOT, IF_FIVE);
+        });
+        deny(submitted(), Denial.Reason.GUARD_FAILED, 7);
+
+        assertFailedAfter(1, call);
+    }
+
+    @Test
     void aGuardOnAnAbsentObjectFails() {
         var call = update(PAY);
         denyFor(null);

@@ -104,7 +104,7 @@ final class UpdateGuard {
             return null;
         }
         // What a constructor makes of a field may rest on any other.
-        boolean needsAll = read != null && components.stream().anyMatch(component -> isRemade(component, object, read));
+        boolean needsAll = components.stream().anyMatch(component -> !UntouchedFields.has(record.type(), component.property()) || (read != null && isRemade(component, object, read)));
         // No plain value may take the record's place. Release 0.2.0 could leave one beside the fields, which is then
         // expected.
         ByteWriter fields = expectField(object, ObjectMapper.PLAIN_FIELD, new ByteWriter());
@@ -122,7 +122,7 @@ final class UpdateGuard {
         return fields.writeString(name).writeBytes(field == null ? Fields.NONE : Values.copy(field));
     }
 
-    /** Tells whether the record's constructor has put another value in place of the stored one. */
+    /** Tells whether the field shows another value than the stored one, as it does for a Kotlin default. */
     private static boolean isRemade(Component component, byte[] object, Object read) {
         return !ReadValues.same(
                 decodeAlone(component, Fields.find(object, component.name())),
