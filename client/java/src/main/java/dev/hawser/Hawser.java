@@ -68,7 +68,7 @@ public interface Hawser extends AutoCloseable {
     /** Creates those of the shares that don't exist, opens all, and returns them in the order named. Blocks. */
     List<Share> create(List<String> names);
 
-    /** Does what {@link #create(List)} does, without blocking. */
+    /** Does what {@link #create(List)} does, without blocking. Cancelling ends only the wait, so the shares may still be made. */
     CompletableFuture<List<Share>> createAsync(List<String> names);
 
     /** Asks the cluster for the names of the shares that start with the prefix, in order. Blocks. */
@@ -194,7 +194,7 @@ public interface Hawser extends AutoCloseable {
      */
     Resolution resolve(TransactionId id);
 
-    /** Does what {@link #resolve} does, without blocking. */
+    /** Does what {@link #resolve} does, without blocking. Cancelling ends only the wait, so the id may still be fenced. */
     CompletableFuture<Resolution> resolveAsync(TransactionId id);
 
     /**

@@ -17,6 +17,11 @@ interface Codec {
     /** Decodes a value that is not the encoded null. */
     Object decode(Slice value);
 
+    /** Returns the mappings of the values that it holds directly, or of its choices. */
+    default List<Codec> parts() {
+        return List.of();
+    }
+
     /** Returns what a stored null is read as. */
     default @Nullable Object whenNull() {
         return null;

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import java.util.HashSet;
+import java.util.ArrayDeque;
 import dev.hawser.MappingException;
 import dev.hawser.Ref;
 import java.lang.reflect.Modifier;
@@ -37,6 +39,22 @@ final class Codecs {
         var codecs = new Codecs();
         Codec root = codecs.build(type, "the collection's value");
         return new Tree(root, codecs.metIdentity);
+    }
+
+    /** Returns the {@linkplain RecordCodec#family families} of the records that values of these mappings can be or hold. */
+    static Set<Class<?>> familiesIn(List<Codec> roots) {
+        Set<Class<?>> families = new HashSet<>();
+        Set<Codec> seen = new HashSet<>();
+        for (var open = new ArrayDeque<>(roots); !open.isEmpty(); ) {
+            Codec codec = open.pop();
+            if (codec instanceof RecordCodec record) {
+                families.add(record.family());
+            }
+            if (seen.add(codec)) {
+                open.addAll(codec.parts());
+            }
+        }
+        return families;
     }
 
     private Codec build(Type type, String place) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.function.BiConsumer;
 import dev.hawser.kernel.bytes.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class Encoding {
 
     private final boolean takesBuiltAsNew;
     private int builtRecords;
+    private @Nullable BiConsumer<RecordCodec, Object> onBuilt;
 
     private Encoding(@Nullable Originals run, boolean takesBuiltAsNew) {
         this.run = run;
@@ -18,6 +20,13 @@ final class Encoding {
 
     static Encoding toCompare() {
         return new Encoding(null, true);
+    }
+
+    /** Returns an encoding that stores nothing, and reports each record that was built. */
+    static Encoding toFindBuilt(BiConsumer<RecordCodec, Object> onBuilt) {
+        Encoding encoding = toCompare();
+        encoding.onBuilt = onBuilt;
+        return encoding;
     }
 
     static Encoding toPut(Originals run) {
@@ -41,6 +50,9 @@ final class Encoding {
     @Nullable
     Slice sourceOf(RecordCodec type, Object built) {
         builtRecords++;
+        if (onBuilt != null) {
+            onBuilt.accept(type, built);
+        }
         return run == null || takesBuiltAsNew ? null : run.sourceOf(type, built);
     }
 

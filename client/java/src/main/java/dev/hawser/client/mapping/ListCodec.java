@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Stores a list's elements in order. */
 record ListCodec(Codec element) implements ContainerCodec {
     @Override
+    public List<Codec> parts() {
+        return List.of(element);
+    }
+
+    @Override
     public byte[] encode(Object value, Encoding encoding) {
         return Values.ofParts(Tag.LIST, element.encodeEach((List<?>) value, encoding));
     }

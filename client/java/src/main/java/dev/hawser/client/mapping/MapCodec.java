@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Stores a map's entries in the order of their keys' bytes. Of those whose keys are read as equal, it shows the first. */
 record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     @Override
+    public List<Codec> parts() {
+        return List.of(keys, values);
+    }
+
+    @Override
     public byte[] encode(Object value, Encoding encoding) {
         NavigableMap<byte[], byte[]> pairs = Values.newPairs();
         for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {

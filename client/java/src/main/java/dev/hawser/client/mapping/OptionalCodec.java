@@ -1,11 +1,17 @@
 package dev.hawser.client.mapping;
 
+import java.util.List;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
 /** Stores an optional as its content or null, so that a field may change between optional and nullable. */
 record OptionalCodec(Codec content) implements Codec {
+    @Override
+    public List<Codec> parts() {
+        return List.of(content);
+    }
+
     @Override
     public byte[] encode(Object value, Encoding encoding) {
         return content.encodeNullable(((Optional<?>) value).orElse(null), encoding);

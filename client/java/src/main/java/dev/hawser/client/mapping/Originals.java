@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.Set;
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -31,6 +32,9 @@ final class Originals {
     /** Deletes whose objects have not been looked up. Those matter only to a run that writes a built record. */
     private final List<Runnable> deletes = new ArrayList<>(0);
 
+    /** The objects that the run has removed, whole or in part, without reading them. */
+    private final List<BlindRemoval> blindRemovals = new ArrayList<>(0);
+
     private boolean metHiddenParts;
     private boolean metBuiltRecord;
 
@@ -46,6 +50,8 @@ final class Originals {
             return share.base().name() + ":" + CollectionKey.describe(key);
         }
     }
+
+    private record BlindRemoval(ShareWriter share, Key key, Set<Class<?>> families) {}
 
     /**
      * A stored record that the run has met.
@@ -85,6 +91,8 @@ final class Originals {
         /** For each identity, the hidden parts that a built record was written with. Null stands for no identity. */
         final Map<@Nullable ByteBuffer, ByteBuffer> written = new HashMap<>(2);
 
+        boolean hasBuiltRecord;
+
         @Nullable
         Original firstHiding;
 
@@ -115,6 +123,21 @@ final class Originals {
         note(place, records, true);
     }
 
+    /**
+     * Notes a write that removes whatever records of these families an object has at commit. The snapshot may not show their hidden parts
+     * yet, so the key counts as read if the run also stores a built record of one of them.
+     */
+    void noteBlindRemoval(ShareWriter share, Key key, Set<Class<?>> held) {
+        for (Class<?> type : held) {
+            Family family = families.get(type);
+            if (family != null && family.hasBuiltRecord) {
+                share.dependOn(key);
+                return;
+            }
+        }
+        blindRemovals.add(new BlindRemoval(share, key, held));
+    }
+
     /** Runs the look-up of a deleted object as soon as the run has a built record, which may be now. */
     void onceRecordIsBuilt(Runnable lookUp) {
         if (metBuiltRecord) {
@@ -137,6 +160,14 @@ final class Originals {
             deletes.forEach(Runnable::run);
         }
         Family family = familyOf(type);
+        if (!family.hasBuiltRecord) {
+            family.hasBuiltRecord = true;
+            for (BlindRemoval removal : blindRemovals) {
+                if (removal.families().contains(type.family())) {
+                    removal.share().dependOn(removal.key());
+                }
+            }
+        }
         ByteBuffer identity = type.identityOf(built);
         Original unidentified = identity == null ? family.firstHiding : family.firstHidingWithoutIdentity;
         if (unidentified != null) {
@@ -157,6 +188,13 @@ final class Originals {
         type.requireNoTrace(built, identity);
         family.written.put(identity, RecordCodec.NOTHING_HIDDEN);
         return null;
+    }
+
+    /** Tells whether a record may be a copy of one with hidden parts that was met, even if its identity has been changed. */
+    boolean mayHaveLostParts(RecordCodec type, @Nullable ByteBuffer identity) {
+        Family family = familyOf(type);
+        List<Original> namesakes = identity == null ? null : family.byIdentity.get(identity);
+        return namesakes == null ? family.firstHiding != null : namesakes.stream().anyMatch(Original::hides);
     }
 
     private void note(@Nullable Place place, Consumer<RecordVisitor> records, boolean removed) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.List;
 import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
@@ -50,6 +51,11 @@ final class SealedCodec implements FieldsCodec {
                 MethodHandles.dropArguments(MethodHandles.constant(Object.class, name), 0, Object.class);
         Shape.Property property = new Shape.Property(TYPE_FIELD, String.class, accessor, false, false, false, false);
         codec.add(new Component(property, -1, Objects.requireNonNull(ScalarCodec.of(String.class))));
+    }
+
+    @Override
+    public List<Codec> parts() {
+        return List.copyOf(byName.values());
     }
 
     @Override

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Stores a set's elements in the order of their bytes. */
 record SetCodec(Codec element) implements ContainerCodec {
     @Override
+    public List<Codec> parts() {
+        return List.of(element);
+    }
+
+    @Override
     public byte[] encode(Object value, Encoding encoding) {
         Set<byte[]> sorted = new TreeSet<>(Arrays::compareUnsigned);
         sorted.addAll(element.encodeEach((Set<?>) value, encoding));

@@ -3,19 +3,24 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.AbortReason;
 import dev.hawser.DroppedFields;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
+import dev.hawser.Outcome;
 import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.Update;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old program moves and edits what a new one has stored. Only container "X" is hazardous, wherever it goes. */
 class UnknownFieldsTest extends TwoProcesses {
@@ -31,6 +36,7 @@ class UnknownFieldsTest extends TwoProcesses {
 
     private static final NewBox X = new NewBox("X", 1, "class 3");
     private static final NewBox Y = new NewBox("Y", 2, null);
+    private static final NewBox HAZARDOUS_Y = new NewBox("Y", 2, "class 8");
 
     @BeforeEach
     void stock() throws Exception {
@@ -184,6 +190,90 @@ class UnknownFieldsTest extends TwoProcesses {
     }
 
     @Test
+    void aRebuiltRecordKeepsAFieldThatItsDeletedOriginalGainedAfterTheSnapshot() {
+        assertKeptInARace(
+                tx -> known(yard).delete(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    }
+
+    @Test
+    void alsoIfARecordThatWasReadTakesTheOriginalsPlace() {
+        assertKeptInARace(
+                tx -> known(yard).put(tx, "b", known(yard).require(tx, "a")),
+                tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alsoIfTheOriginalIsNested(boolean byUpdate) throws Exception {
+        record KnownSlot(@Nullable KnownBox box) {}
+        SharedMap<String, KnownSlot> bays = yard.map("bays", KnownSlot.class);
+        us.run(tx -> bays.put(tx, "a", new KnownSlot(null)));
+
+        assertKeptInARace(
+                byUpdate
+                        ? tx -> bays.update(tx, "a", Update.set("box", null))
+                        : tx -> bays.put(tx, "a", new KnownSlot(null)),
+                tx -> yard.map("bays", NewSlot.class).put(tx, "a", new NewSlot(HAZARDOUS_Y)));
+    }
+
+    @Test
+    void aDeleteAfterTheRebuiltRecordIsRefusedInSuchARace() {
+        assertThatThrownBy(() -> race(
+                        tx -> {
+                            older(berth).put(tx, "bay", new OldBox("Y", 9));
+                            older(yard).delete(tx, "b");
+                        },
+                        tx -> newer(yard).put(tx, "b", HAZARDOUS_Y)))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void aDeleteBesideABuiltRecordOfAnotherTypeStaysBlind() {
+        record Departure(String number) {}
+        assertNoConflict(
+                tx -> {
+                    older(yard).delete(tx, "b");
+                    yard.queue("log", Departure.class).append(tx, new Departure("Y"));
+                },
+                tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    }
+
+    @Test
+    void aNestedRecordThatAConstructorHasRebuiltIsNotTakenAsNew() throws Exception {
+        record Tidy(int bay, KnownBox box) {
+            Tidy {
+                box = new KnownBox("no. " + box.number().charAt(box.number().length() - 1), box.weight());
+            }
+        }
+        SharedMap<String, Tidy> bays = berth.map("bays", Tidy.class);
+        us.run(tx -> {
+            berth.map("bays", NewSlot.class).put(tx, "a", new NewSlot(X));
+            berth.map("bays", NewSlot.class).put(tx, "b", new NewSlot(Y));
+        });
+        Tidy shown = bays.require(us.snapshot(), "a");
+
+        assertRefused(tx -> bays.put(tx, "c", bays.require(tx, "a")));
+        assertRefused(tx -> bays.put(tx, "a", Records.with(shown, "bay", 2)));
+        assertRefused(tx -> known(berth).put(tx, "bay", shown.box()));
+        us.run(tx -> bays.put(tx, "c", bays.require(tx, "b")));
+    }
+
+    @Test
+    void aGuardOnAFieldThatAConstructorWorksOutSeesTheOtherFieldsAsTheyAreAtCommit() throws Exception {
+        record Lift(String status, int weight, int crane) {
+            Lift {
+                status = weight > 30_000 ? "TOO_HEAVY" : status;
+            }
+        }
+        SharedMap<String, Lift> lifts = yard.map("lifts", Lift.class);
+        Consumer<Transaction> claim = tx -> lifts.update(tx, "a", Update.set("crane", 7).onlyIf("status", "READY"));
+        us.run(tx -> lifts.put(tx, "a", new Lift("READY", 1, 0)));
+
+        assertThat(race(claim, tx -> lifts.update(tx, "a", Update.set("weight", 2)))).isInstanceOf(Outcome.Committed.class);
+        assertAborted(race(claim, tx -> lifts.update(tx, "a", Update.set("weight", 40_000))), AbortReason.GUARD_FAILED);
+    }
+
+    @Test
     void aDroppedFieldIsDiscardedWithoutARead() throws Exception {
         @DroppedFields("hazmat")
         record Later(String number, int weight) {}
@@ -205,6 +295,11 @@ class UnknownFieldsTest extends TwoProcesses {
                 yard.map("slots", Labelled.class).require(us.snapshot(), "a").hazmat();
 
         assertRefused(tx -> yard.set("seen", Hazard.class).add(tx, read));
+    }
+
+    private void assertKeptInARace(Consumer<Transaction> removal, Consumer<Transaction> theirs) {
+        assertConflict(removal.andThen(tx -> known(berth).put(tx, "bay", new KnownBox("Y", 9))), theirs);
+        assertThat(newer(berth).get(us.snapshot(), "bay")).isEqualTo(new NewBox("Y", 9, "class 8"));
     }
 
     private void assertRefused(Consumer<Transaction> body) {
