@@ -68,6 +68,32 @@ test('so is an update', async () => {
   });
 });
 
+const rebuild = (tx: Transaction, boxes: Boxes) => boxes.put(tx, 'b', heavy);
+const shaped = (boxes: Boxes) => boxes.withShape({ kg: 'number', cargo: { kg: 'number', cargo: 'any' } });
+
+test.for<[string, unknown, unknown, Edit]>([
+  ['deleted', light, explosive(light), (tx, boxes) => boxes.delete(tx, 'a')],
+  ['deleted-first', 'none', explosive(light), (tx, boxes) => (boxes.delete(tx, 'a'), boxes.put(tx, 'a', heavy))],
+  ['deleted-with-shape', light, explosive(light), (tx, boxes) => shaped(boxes).delete(tx, 'a')],
+  [
+    'replaced',
+    light,
+    explosive(light),
+    (tx, boxes) => (boxes.overwrite(tx, 'c', { kg: 3 }), boxes.put(tx, 'a', boxes.get(tx, 'c'))),
+  ],
+  [
+    'unset',
+    { cargo: light },
+    { cargo: explosive(light) },
+    (tx, boxes) => boxes.update(tx, 'a', { set: { cargo: null } }),
+  ],
+  ['left-out', { kg: 9 }, { kg: 9, cargo: explosive(light) }, (tx, boxes) => shaped(boxes).put(tx, 'a', { kg: 9 })],
+])('so is a copy whose original gains the field, and is removed unread: %s', async ([name, before, newer, remove]) => {
+  const edit: Edit = (tx, boxes) => (remove(tx, boxes), rebuild(tx, boxes));
+
+  expect(await race(name, before, newer, edit)).toMatchObject({ failure: refusal, stored: newer });
+});
+
 test('a refusal that rests on a stale copy does not stand', async () => {
   const edit: Edit = (tx, boxes) => {
     boxes.delete(tx, 'a');
@@ -110,6 +136,45 @@ describe('without a shape', () => {
     expect(local.run((tx) => boxes.put(tx, 'a', heavy)).parts()).toMatchObject([
       { reads: [], writes: [{ kind: 'replace' }] },
     ]);
+  });
+
+  test('so are an update and a put of text beside it', () => {
+    const { local, boxes } = storing({ a: light, b: { kg: 1, tags: ['wet'] } });
+    const draft = local.run((tx) => {
+      boxes.update(tx, 'a', { set: { kg: 2, note: null } });
+      boxes.put(tx, 'b', { kg: 2, tags: [] });
+      local.share.map('places').put(tx, 'MSKU1', 'b');
+    });
+
+    expect(draft.parts()).toMatchObject([{ reads: [] }]);
+  });
+
+  test('a job that is discarded and rebuilt is refused', () => {
+    const local = new LocalShare();
+    const jobs = local.share.queue('jobs');
+    local.run((tx) => jobs.append(tx, explosive(light)));
+
+    expect(() => local.run((tx) => (jobs.discard(tx), jobs.append(tx, heavy)))).toThrow("'hazard'");
+  });
+
+  // See journal/bugs/a-rebuilt-box-gives-way-in-typescript.md.
+  test.fails('a box that is rebuilt elsewhere, while an edited copy of another takes its place, is refused', () => {
+    const { local, boxes } = storing({ a: explosive(light), b: { kg: 3, hazard: 'none' } });
+
+    expect(() =>
+      local.run((tx) => {
+        boxes.put(tx, 'a', { ...(boxes.get(tx, 'b') as object), kg: 4 });
+        boxes.put(tx, 'c', light);
+      }),
+    ).toThrow("'hazard'");
+  });
+
+  // See journal/bugs/typescript-without-a-shape-refuses-one-version.md.
+  test.fails('a program of one version can delete a box and log its departure', () => {
+    const { local, boxes } = storing({ a: { number: 'MSKU1', kg: 1 } });
+
+    local.run((tx) => (boxes.delete(tx, 'a'), local.share.queue('log').append(tx, { number: 'MSKU1', at: 5 })));
+    expect(boxes.size(local.snapshot)).toBe(0);
   });
 
   test('elements can be copied, added and dropped, and a field can be removed by name', () => {
@@ -277,6 +342,18 @@ describe('a copy of typed values', () => {
     expect(() => local.run((tx) => local.share.map('ship').put(tx, 'a', copy(tx)))).toThrow('Keep the type');
   });
 
+  test('is refused after JSON also in an update of a field that the object lacks', () => {
+    const { local, boxes } = storing({ a: { eta: typed.eta }, b: light });
+
+    expect(() => local.run((tx) => boxes.update(tx, 'b', { set: { eta: `${typed.eta}` } }))).toThrow('Keep the type');
+  });
+
+  test('is not taken for a dictionary that happens to have its mark as a key', () => {
+    const a = { labels: { $hawser: 'Decimal', text: '5', colour: 'red' }, others: { $hawser: 'Uuid' } };
+
+    expect(storing({ a }).stored()).toStrictEqual({ a });
+  });
+
   test('keeps their types if it comes from another realm', () => {
     const foreign = runInNewContext(
       '({ at: new Date(1000), tags: new Set([[1]]), seals: new Map([[1, {}]]), bytes: Uint8Array.of(1) })',
@@ -372,4 +449,19 @@ describe('with a shape', () => {
 
     expect(stored()).toEqual({ a: { id: 1, counts: { a: 1 } } });
   });
+});
+
+test('a guard need not name the nested fields that its shape lacks', async () => {
+  const hawser = await cluster.connect();
+  const boxes: Boxes = (await hawser.create('guarded')).map('boxes');
+  const older = boxes.withShape({ note: 'string', parcels: [{ kg: 'number' }] });
+  await hawser.transact((tx) => boxes.put(tx, 'a', { parcels: [explosive(light)] }));
+  const statusIf = async (parcel: object) =>
+    (await hawser.tryTransact((tx) => older.update(tx, 'a', { set: { note: 'seen' }, onlyIf: { parcels: [parcel] } })))
+      .status;
+
+  expect(await statusIf(light)).toBe('committed');
+  expect(await statusIf(explosive(light))).toBe('committed');
+  expect(await statusIf(heavy)).toBe('aborted');
+  expect(await statusIf({ ...light, hazard: 'none' })).toBe('aborted');
 });

@@ -9,6 +9,7 @@ import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
 import { decodeAt, difference, namesIn, objectOf, patchOf, PLAIN_FIELD } from '../values/objects.js';
 import type { Layout } from '../values/shape.js';
+import { hasParts } from '../values/values.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -111,12 +112,16 @@ export abstract class SharedCollection extends Handle {
       writer.writesTo(key).length === 0
     ) {
       // Nested records come first, so none was built. The leader checks that the object has no other fields, so the key need not be read.
-      const patch = patchOf(encoded, [PLAIN_FIELD, ...first.names, ...(this.layout?.fields?.keys() ?? [])]);
-      if (!stored || sameBytes(object, patched(stored, patch)))
+      const names = [PLAIN_FIELD, ...first.names, ...(this.layout?.fields?.keys() ?? [])];
+      const patch = patchOf(encoded, names);
+      if (!stored || sameBytes(object, patched(stored, patch))) {
+        tx.edits.removeBlindly(site, false, names);
         return writer.write({ kind: 'replace', key, object: patch });
+      }
     }
     // That nothing is lost rests on the stored object, and so holds only if that is still there at commit.
     if (first) writer.getUnlessWritten(key);
+    if (writer.isUnseen(key)) tx.edits.removeBlindly(site, hasParts(encoded));
     writeWhole(writer, key, object);
   }
 
@@ -135,9 +140,10 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected deleteObject(tx: Transaction, key: Key): void {
-    const writer = this.writer(tx);
+    const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
     const stored = writer.peek(key);
-    if (stored) tx.edits.meet(this.#siteOf(tx, key), stored, 'removed');
+    if (stored) tx.edits.meet(site, stored, 'removed');
+    if (writer.isUnseen(key)) tx.edits.removeBlindly(site, true);
     writer.write({ kind: 'delete', key });
   }
 
@@ -146,7 +152,7 @@ export abstract class SharedCollection extends Handle {
     return this.range;
   }
 
-  /** A value under a new key replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
+  /** A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
   #sample(tx: Transaction, site: Site): void {
     const [sample] = tx.edits.wantsSampleOf(site) ? scan(site.reader.base.tree, this.valueRange, 1) : [];
     if (sample) tx.edits.meet({ ...site, key: sample.key }, sample.object, 'sample');
@@ -167,8 +173,10 @@ export abstract class SharedCollection extends Handle {
     const [writer, site, names] = [this.writer(tx), this.#siteOf(tx, key), namesIn(set)];
     const replaced = [...readFields(writer.peek(key))].filter(([name]) => names.includes(name));
     tx.edits.meet(site, writeFields(new Map(replaced)), 'removed');
+    if (replaced.length < names.length) this.#sample(tx, site);
     const [encoded, built] = tx.edits.encode(site, set, 'patch');
     if (built.length > 0) writer.getUnlessWritten(key);
+    if (writer.isUnseen(key)) tx.edits.removeBlindly(site, false, names);
     return patchOf(encoded, names);
   }
 

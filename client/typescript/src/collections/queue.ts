@@ -38,7 +38,7 @@ export class SharedQueue<V> extends SharedCollection {
   /** Removes the first value without decoding it, to get past one that cannot be read. Returns false if there is none. */
   discard(tx: Transaction): boolean {
     const [head] = this.stored(tx, this.range, 1);
-    if (head) this.writer(tx).write({ kind: 'delete', key: head.key });
+    if (head) this.deleteObject(tx, head.key);
     return head !== undefined;
   }
 

@@ -4,13 +4,14 @@ import { type Key, keyOfBytes, keyOfText, textOfKey } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import { describeKey } from '../values/collection-keys.js';
 import { valueIn } from '../values/objects.js';
-import type { Layout } from '../values/shape.js';
+import { type Layout, signaturesIn } from '../values/shape.js';
 import {
   atElement,
   atField,
   atKey,
   encodeValue,
   fieldsIn,
+  hasParts,
   isStoredForm,
   KINDS,
   type Position,
@@ -53,11 +54,20 @@ export class Edits {
   readonly #written: WrittenRecord[] = [];
   readonly #values: [Site, Uint8Array][] = [];
   readonly #sampled = new Set<string>();
+  readonly #blindRemovals: [Site, mayHoldRecords: boolean, fields: readonly Key[] | undefined][] = [];
 
   meet(site: Site, object: Uint8Array, meeting: Meeting): void {
     // What the run has itself written must not vouch for the kinds that it writes.
     const isOwn = meeting !== 'sample' && site.reader.writesTo(site.key).length > 0;
     this.#unexamined.push([site, object, meeting, isOwn]);
+  }
+
+  /**
+   * Notes a write that removes an object, or these of its fields, without reading it. The second argument is for a site without a shape,
+   * and says whether records may go that the snapshot does not show.
+   */
+  removeBlindly(site: Site, mayHoldRecords: boolean, fields?: readonly Key[]): void {
+    this.#blindRemovals.push([site, mayHoldRecords, fields]);
   }
 
   /** Returns true once for each collection. */
@@ -109,6 +119,29 @@ export class Edits {
       );
     }
     if (this.#hasTypedValues) for (const [site, value] of this.#values) this.#requireSameKinds(site, value);
+    this.#dependOnPossibleOriginals();
+  }
+
+  /** A removed record may have gained a field since the snapshot, so its key counts as read if a built record may be a copy of it. */
+  #dependOnPossibleOriginals(): void {
+    const built = new Set(
+      this.#written
+        .filter(({ isBuilt, at }) => isBuilt && at.layout?.kind !== 'any')
+        .map(({ at }) => at.layout?.signature),
+    );
+    if (built.size === 0) return;
+    const withNested = new Set(
+      this.#met.filter(({ isRemoved, at }) => isRemoved && at.path !== '').map(({ site }) => site),
+    );
+    for (const [site, mayHoldRecords, fields] of this.#blindRemovals) {
+      const { layout } = site;
+      const mayBeOriginal = layout
+        ? signaturesIn(fields ? fields.map((name) => layout.fields?.get(name)) : [layout]).some(
+            (signature) => built.has(signature) || built.has(undefined),
+          )
+        : mayHoldRecords || withNested.has(site);
+      if (mayBeOriginal) site.reader.dependOn(site.key);
+    }
   }
 
   /** A part is compared with those in its place in collections of this name, or if none has been met, with all in fields of its name. */
@@ -153,8 +186,7 @@ export class Edits {
 
 /** Visits an encoded value and all its parts. */
 function walk(value: Uint8Array, at: Position, visit: (part: Uint8Array, at: Position, fields?: Fields) => void): void {
-  const kind = KINDS[value[0]!];
-  if (kind !== 'record' && kind !== 'collection') return visit(value, at);
+  if (!hasParts(value)) return visit(value, at);
   const [fields, parts] = contentsOf(value);
   visit(value, at, fields);
   fields?.forEach((field, name) => walk(field, atField(at, name), visit));

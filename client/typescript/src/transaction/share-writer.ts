@@ -50,8 +50,16 @@ export class ShareWriter extends ShareReader {
 
   /** Returns an object, and counts it as read unless it is what this run has itself put, or has been deleted by it. */
   getUnlessWritten(key: Key): Uint8Array | undefined {
-    const isOwn = this.writesTo(key).some(({ kind }) => kind === 'put' || kind === 'delete' || kind === 'replace');
-    return isOwn ? this.peek(key) : this.get(key);
+    return this.#hasReplaced(key) ? this.peek(key) : this.get(key);
+  }
+
+  /** Tells whether the key may hold something at commit that this run knows nothing of. */
+  isUnseen(key: Key): boolean {
+    return !this.#hasReplaced(key) && !this.hasRead(key);
+  }
+
+  #hasReplaced(key: Key): boolean {
+    return this.writesTo(key).some(({ kind }) => kind === 'put' || kind === 'delete' || kind === 'replace');
   }
 
   writesTo(key: Key): readonly Write[] {

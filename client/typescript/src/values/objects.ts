@@ -53,16 +53,39 @@ export function matchesAsRead(object: Uint8Array, expected: Uint8Array, layout?:
   if (fields.size > 1) fields.delete(PLAIN_FIELD);
   const guarded = writeFields(new Map([...fields].filter(([name]) => names.has(name))));
   try {
-    return matches(guarded, expected) || matches(inOneForm(guarded, layout), inOneForm(expected, layout));
+    return (
+      matches(guarded, expected) ||
+      matches(inOneForm(guarded, layout), inOneForm(expected, layout)) ||
+      matches(inOneForm(guarded, layout, withoutUnknownFields), inOneForm(expected, layout))
+    );
   } catch {
     return false;
   }
 }
 
-function inOneForm(object: Uint8Array, layout: Layout | undefined): Uint8Array {
-  const reform = (name: Key, field: Uint8Array) =>
-    field.length === 0 ? field : encodeContent(decodeValue(field, layoutOfField(layout, name)));
+function inOneForm(
+  object: Uint8Array,
+  layout: Layout | undefined,
+  show: typeof withoutUnknownFields = (value) => value,
+): Uint8Array {
+  const reform = (name: Key, field: Uint8Array, part = layoutOfField(layout, name)) =>
+    field.length === 0 ? field : encodeContent(show(decodeValue(field, part), part));
   return writeFields(new Map([...readFields(object)].map(([name, field]) => [name, reform(name, field)])));
+}
+
+/** A guard need not name the fields that its program's shape lacks. */
+function withoutUnknownFields(value: unknown, layout: Layout | undefined): unknown {
+  const element = (item: unknown) => withoutUnknownFields(item, layout?.element);
+  if (Array.isArray(value)) return value.map(element);
+  if (value instanceof Set) return new Set(Array.from(value, element));
+  if (value instanceof Map) return new Map(Array.from(value, ([key, item]) => [key, element(item)]));
+  if (!isRecord(value) || !layout?.fields) return value;
+  return Object.fromEntries(
+    Object.entries(value).flatMap(([name, field]) => {
+      const known = layoutOfField(layout, keyOfText(name));
+      return known ? [[name, withoutUnknownFields(field, known)]] : [];
+    }),
+  );
 }
 
 /** Returns the patch that makes one object of another. */

@@ -78,6 +78,13 @@ export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): La
   return layout;
 }
 
+/** Returns the signatures of the records that values of these layouts can be or hold. */
+export function signaturesIn(layouts: readonly (Layout | undefined)[]): string[] {
+  const all = new Set(layouts);
+  for (const layout of all) [layout?.element, ...(layout?.fields?.values() ?? [])].forEach((part) => all.add(part));
+  return [...all].flatMap((layout) => layout?.signature ?? []);
+}
+
 export const layoutOfField = (record: Layout | undefined, name: Key): Layout | undefined =>
   record?.kind === 'any' ? record : record?.fields?.get(name);
 

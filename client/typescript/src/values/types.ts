@@ -133,13 +133,23 @@ export class Ref<T = unknown> {
   ) {}
 }
 
+const FIELDS = new Map<unknown, string>([
+  ['Uuid', '$hawser,text'],
+  ['Instant', '$hawser,nanos,seconds'],
+  ['Duration', '$hawser,nanos,seconds'],
+  ['Decimal', '$hawser,text'],
+  ['Opaque', '$hawser,bytes'],
+  ['Ref', '$hawser,generation,key,share'],
+]);
+
 /**
  * Returns a value of these classes as an instance again, and any other as it is. A clone has lost its class, as has one that another copy of
- * the library made, but each names it in the field `$hawser`.
+ * the library made, but each names it in the field `$hawser`. An object with other fields than the class's is the program's own.
  */
 export function revived(value: unknown): unknown {
   const copy = value as Uuid | Instant | Duration | Decimal | Opaque | Ref | null | undefined;
-  switch (copy?.$hawser) {
+  if (!copy?.$hawser || Object.keys(copy).sort().join() !== FIELDS.get(copy.$hawser)) return value;
+  switch (copy.$hawser) {
     case 'Uuid':
       return new Uuid(copy.text);
     case 'Instant':
@@ -153,8 +163,6 @@ export function revived(value: unknown): unknown {
       return new Opaque(Uint8Array.from(Object.values(copy.bytes)));
     case 'Ref':
       return new Ref(copy.share, copy.key, copy.generation);
-    default:
-      return value;
   }
 }
 

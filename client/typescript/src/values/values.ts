@@ -42,6 +42,9 @@ export const KINDS: readonly (ValueKind | undefined)[] = [
   ...(['collection', 'collection', 'collection', 'record', 'uuid', 'instant', 'duration', 'decimal', 'ref'] as const),
 ];
 
+export const hasParts = (value: Uint8Array): boolean =>
+  KINDS[value[0]!] === 'record' || KINDS[value[0]!] === 'collection';
+
 /** Engines differ in the bits of their NaN, and guards compare bytes. */
 const CANONICAL_NAN = 0x7ff8000000000000n;
 const STORED_NULL: Key = '\0';

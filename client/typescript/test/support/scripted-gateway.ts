@@ -200,7 +200,15 @@ export class ScriptedGateway {
   }
 
   bookmark(group: number, era: bigint, index: number): Promise<void> {
-    return this.#say(new Writer().byte(40).varint(1).varint(group).i64(era).varint(index).i64(era + BigInt(index)));
+    return this.#say(
+      new Writer()
+        .byte(40)
+        .varint(1)
+        .varint(group)
+        .i64(era)
+        .varint(index)
+        .i64(era + BigInt(index)),
+    );
   }
 
   sendAway(): Promise<void> {
