@@ -14,3 +14,10 @@
 | The benchmarks and the demo | They search `tx.unchecked()` for candidates, where they searched the newest snapshot. |
 | `ClientStory.confirmView` | It steps outside the body while it plays the gateway, as `snapshot()` would throw there. |
 | `AttemptsTest`, `HostileMessages`, the wire's vectors | They have the value of an unknown outcome, the new kind of guard, and the object in a denial. |
+
+## Second reading
+
+`OtherFormsTest` and `DeniedGuardTest` demand more than the tests that they replace. One story of `GuardOnANumberTest` had no successor: that a false guard on a key that was read ends after one run. It is now `DeniedGuardTest.alsoIfItsKeyWasRead`.
+The changes to moves and insertions keep their models' results.
+
+The simulation's `Port` is looser about needless refusals. It never forgets an unanswered deletion, so it would accept a refusal even after a deletion by id has ended them, and it holds each refusal only to the oldest such deletion. What it demands of shares that must survive is unchanged.

@@ -15,3 +15,13 @@
 | `model.test.ts` | An old TypeScript program may be refused for what it builds, as an old Java one may. If it is not, the model still demands every unknown field. |
 | `object-vectors.test.ts` | The negative zero is given as a stored form. The vectors are the same. |
 | `shortcuts.test.ts`: a shortcut moves no view that is old | That rule guarded against the sides of a cut, and went with them. The view must now move at once, and not step back for the main session's earlier frame. |
+
+## Second reading
+
+The refusals demand the new rule, and each race still checks what is stored. Three changes demand less:
+
+- In `model.test.ts` the new program declares `'any'`, which turns the checks off. So it no longer shows that a program of one version works without a shape, and [some do not](../bugs/typescript-without-a-shape-refuses-one-version.md). That now has an expected failure.
+- The widened number is strictly equal only with a shape. The documents say so.
+- `writer.mjs` checks the view a microtask later. No frame can arrive in between, so it is the same view.
+
+The test in `shortcuts.test.ts` is as strict as the one that it replaces. It demands the time and the contents, before and after the older frame.

@@ -52,3 +52,9 @@ The names, for comparison with the release 0.3.0:
 | `UnknownChoiceTest.aSwapOfPlainObjectsWithUnknownFieldsIsRefusedButAnEditBesideThemIsNot` | Is `aPlainObjectWithUnknownFieldsCannotBeReadButAnUpdateBesideItWorks`. |
 | `model.test.ts` | Java may refuse a script, but only an old program's that builds a record. Nothing may then have changed. |
 | `HostileMessages` | Half of its patches are the new write `Replace`, which changes what its seeds send. |
+
+## Second reading
+
+The changed tests were read against 0.3.0, and every removed test's name is listed above. The removed ones of `VersionsTest` were judged by subject, not line by line. Each demanded a merge or a guess, and its replacement demands a refusal or the same result by an allowed way.
+
+`model.test.ts` is weaker in one way: it accepts any refusal of an old program's script that builds a record, with no bound on how many. `RandomEditsTest` and the plain tests of identities demand the commits. No test raced a removal under one key with a copy under another, which [hid a loss](../bugs/an-unread-original-gains-a-field.md).

@@ -1,15 +1,15 @@
 package dev.hawser.client.mapping;
 
-import java.util.HashSet;
-import java.util.ArrayDeque;
 import dev.hawser.MappingException;
 import dev.hawser.Ref;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.hawser.client.mapping;
 
-import java.util.function.BiConsumer;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Says what one value is being encoded for, which decides what happens to its stand-ins and to the records that the application built. */

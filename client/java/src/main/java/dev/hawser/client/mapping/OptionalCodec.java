@@ -1,7 +1,7 @@
 package dev.hawser.client.mapping;
 
-import java.util.List;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 

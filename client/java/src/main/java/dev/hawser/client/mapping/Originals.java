@@ -1,6 +1,5 @@
 package dev.hawser.client.mapping;
 
-import java.util.Set;
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +194,9 @@ final class Originals {
     boolean mayHaveLostParts(RecordCodec type, @Nullable ByteBuffer identity) {
         Family family = familyOf(type);
         List<Original> namesakes = identity == null ? null : family.byIdentity.get(identity);
-        return namesakes == null ? family.firstHiding != null : namesakes.stream().anyMatch(Original::hides);
+        return namesakes == null
+                ? family.firstHiding != null
+                : namesakes.stream().anyMatch(Original::hides);
     }
 
     private void note(@Nullable Place place, Consumer<RecordVisitor> records, boolean removed) {

@@ -1,6 +1,5 @@
 package dev.hawser.client.mapping;
 
-import java.util.List;
 import dev.hawser.MappingException;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
@@ -9,6 +8,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -42,7 +42,8 @@ final class UntouchedFields {
     private static final ClassValue<Set<String>> BY_CLASS = new ClassValue<>() {
         @Override
         protected Set<String> computeValue(Class<?> type) {
-            try (InputStream file = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+            try (InputStream file =
+                    type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
                 return file == null ? Set.of() : new UntouchedFields(file.readAllBytes()).find(type);
             } catch (IOException unreadable) {
                 return Set.of();
@@ -80,13 +81,20 @@ final class UntouchedFields {
     private Set<String> find(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         List<Instruction> constructor = codeOf(
-                "<init>", MethodType.methodType(void.class, Stream.of(components).<Class<?>>map(RecordComponent::getType).toList()));
+                "<init>",
+                MethodType.methodType(
+                        void.class,
+                        Stream.of(components)
+                                .<Class<?>>map(RecordComponent::getType)
+                                .toList()));
         Set<String> untouched = new HashSet<>();
         int variable = 1;
         for (RecordComponent component : components) {
             String name = component.getName();
             List<Instruction> accessor = codeOf(name, MethodType.methodType(component.getType()));
-            if (storesArgument(constructor, name, variable) && accessor.size() == 3 && is(accessor.get(1), GETFIELD, name)) {
+            if (storesArgument(constructor, name, variable)
+                    && accessor.size() == 3
+                    && is(accessor.get(1), GETFIELD, name)) {
                 untouched.add(name);
             }
             variable += component.getType() == long.class || component.getType() == double.class ? 2 : 1;
@@ -154,7 +162,9 @@ final class UntouchedFields {
             int opcode = Byte.toUnsignedInt(code.get(isWide ? at + 1 : at));
             boolean isStore = (opcode >= ISTORE && opcode < ISTORE_0) || opcode == IINC;
             if (isStore || (opcode >= ILOAD && opcode < ILOAD_0)) {
-                all.add(new Instruction(isStore ? ISTORE : ILOAD, isWide ? code.getChar(at + 2) : Byte.toUnsignedInt(code.get(at + 1))));
+                all.add(new Instruction(
+                        isStore ? ISTORE : ILOAD,
+                        isWide ? code.getChar(at + 2) : Byte.toUnsignedInt(code.get(at + 1))));
             } else if (opcode >= ILOAD_0 && opcode < ALOAD_0 + 4) {
                 all.add(new Instruction(ILOAD, (opcode - ILOAD_0) % 4));
             } else if (opcode >= ISTORE_0 && opcode < ISTORE_0 + 20) {

@@ -104,7 +104,9 @@ final class UpdateGuard {
             return null;
         }
         // What a constructor makes of a field may rest on any other.
-        boolean needsAll = components.stream().anyMatch(component -> !UntouchedFields.has(record.type(), component.property()) || (read != null && isRemade(component, object, read)));
+        boolean needsAll = components.stream()
+                .anyMatch(component -> !UntouchedFields.has(record.type(), component.property())
+                        || (read != null && isRemade(component, object, read)));
         // No plain value may take the record's place. Release 0.2.0 could leave one beside the fields, which is then
         // expected.
         ByteWriter fields = expectField(object, ObjectMapper.PLAIN_FIELD, new ByteWriter());

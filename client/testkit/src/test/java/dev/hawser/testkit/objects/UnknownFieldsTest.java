@@ -191,8 +191,7 @@ class UnknownFieldsTest extends TwoProcesses {
 
     @Test
     void aRebuiltRecordKeepsAFieldThatItsDeletedOriginalGainedAfterTheSnapshot() {
-        assertKeptInARace(
-                tx -> known(yard).delete(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+        assertKeptInARace(tx -> known(yard).delete(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
     }
 
     @Test
@@ -266,10 +265,12 @@ class UnknownFieldsTest extends TwoProcesses {
             }
         }
         SharedMap<String, Lift> lifts = yard.map("lifts", Lift.class);
-        Consumer<Transaction> claim = tx -> lifts.update(tx, "a", Update.set("crane", 7).onlyIf("status", "READY"));
+        Consumer<Transaction> claim =
+                tx -> lifts.update(tx, "a", Update.set("crane", 7).onlyIf("status", "READY"));
         us.run(tx -> lifts.put(tx, "a", new Lift("READY", 1, 0)));
 
-        assertThat(race(claim, tx -> lifts.update(tx, "a", Update.set("weight", 2)))).isInstanceOf(Outcome.Committed.class);
+        assertThat(race(claim, tx -> lifts.update(tx, "a", Update.set("weight", 2))))
+                .isInstanceOf(Outcome.Committed.class);
         assertAborted(race(claim, tx -> lifts.update(tx, "a", Update.set("weight", 40_000))), AbortReason.GUARD_FAILED);
     }
 
