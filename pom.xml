@@ -57,8 +57,9 @@
     <spring-boot.version>3.5.16</spring-boot.version>
     <!-- Applications bring their own OpenTelemetry too. -->
     <opentelemetry.version>1.49.0</opentelemetry.version>
-    <!-- Messages are records that carry bytes and are never compared; enums go on the wire by position. -->
-    <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
+    <!-- Messages are records that carry bytes and are never compared; enums go on the wire by position. Our buffers wrap
+      whole arrays. Tests of old and new versions give one name to several types. -->
+    <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ByteBufferBackingArray:OFF -Xep:SameNameButDifferent:OFF</errorprone.checks>
     <!-- The launcher asks for "dir", and runs what it finds there. -->
     <distribution.format>tar.gz</distribution.format>
   </properties>

@@ -70,9 +70,11 @@ final class Specimens {
         } else if (kind.isEnum()) {
             return pick(kind.getEnumConstants());
         } else if (kind.isSealed()) {
-            Class<?>[] kinds = kind.getPermittedSubclasses();
-            Arrays.sort(kinds, Comparator.comparing(Class::getSimpleName));
-            return make(pick(kinds));
+            // A retired record is only ever read, which the saved folders test.
+            return make(pick(Stream.of(kind.getPermittedSubclasses())
+                    .filter(choice -> !choice.getSimpleName().equals("Retired"))
+                    .sorted(Comparator.comparing(Class::getSimpleName))
+                    .toArray(Class<?>[]::new)));
         } else if (kind.isRecord()) {
             return makeRecord(kind);
         }

@@ -85,11 +85,11 @@ class HawserMetricsTest {
             other.close();
             HawserMetrics.connect(cluster.builder(), registry, "console", "7").close();
 
-            try (Hawser next = HawserMetrics.connect(cluster.builder(), registry, "console", "7")) {
+            try (Hawser unused = HawserMetrics.connect(cluster.builder(), registry, "console", "7")) {
                 assertThat(closedGaugeOf("7")).isZero();
                 assertThat(closedGaugeOf("8")).isOne();
+            } finally {
                 Reference.reachabilityFence(other);
-                Reference.reachabilityFence(next);
             }
         }
     }

@@ -81,9 +81,10 @@ record ScalarCodec(
     }
 
     /** Returns whether a stored number is lost if what it is read as is written back. A whole decimal may become an integer. */
+    @SuppressWarnings("BigDecimalEquals") // Another scale is a difference.
     private static boolean differs(Slice stored, double read) {
         Slice written = Slice.of(Values.ofDouble(read));
-        return Tag.DECIMAL.marks(stored) && Tag.INTEGER.marks(written)
+        return (Tag.DECIMAL.marks(stored) && Tag.INTEGER.marks(written))
                 ? !Values.toDecimal(stored).equals(Values.toDecimal(written))
                 : !Values.same(stored, written);
     }

@@ -34,9 +34,11 @@ final class WeakIdentityMap<V> {
     V get(Object instance) {
         int hash = System.identityHashCode(instance);
         Entry<V> entry = stripeOf(hash).find(instance, hash);
-        V value = entry == null ? null : entry.value;
-        Reference.reachabilityFence(instance);
-        return value;
+        try {
+            return entry == null ? null : entry.value;
+        } finally {
+            Reference.reachabilityFence(instance);
+        }
     }
 
     private Stripe<V> stripeOf(int hash) {

@@ -361,6 +361,7 @@ class VersionsTest {
         record Single(Strict status) {}
         record Several(Set<Strict> history) {}
         record Replacing(OldStatus status) {
+            @SuppressWarnings("UnusedMethod") // The mapper calls it.
             Replacing {
                 status = status == OldStatus.UNKNOWN ? OldStatus.EMPTY : status;
             }
@@ -434,6 +435,7 @@ class VersionsTest {
     @Test
     void aConstructorThatRebuildsANestedRecordDoesNotStripIt() {
         record Defensive(OldStop next) {
+            @SuppressWarnings("UnusedMethod") // The mapper calls it.
             Defensive {
                 next = new OldStop(next.port().toUpperCase(Locale.ROOT));
             }

@@ -169,7 +169,7 @@ class RandomEditsTest {
                 seal(random),
                 Optional.of(seal(random)),
                 List.of(seal(random), seal(random)),
-                Set.of(seal(random), seal(random)),
+                Set.copyOf(List.of(seal(random), seal(random))),
                 Map.of(seal(random), 1),
                 sometimes(random));
     }

@@ -41,7 +41,7 @@ public interface Catalog extends Roster {
     /** Tells whether the cluster may still be waiting for a restore, or for its end. */
     boolean awaitsRestore();
 
-    /** Tells whether the copy shows that the cluster serves, and that no restore can begin any more. The {@link #startTime} is then final. */
+    /** Tells whether the copy shows that the cluster serves, and that no restore can begin any more. The {@link #outcomesFrom} is then final. */
     boolean isPastRestoring();
 
     /** Tells whether the group was added after an id as young as this was fenced. The copy must have the group. The answer never changes. */

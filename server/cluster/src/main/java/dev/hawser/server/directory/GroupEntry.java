@@ -105,8 +105,8 @@ public record GroupEntry(
                 unheard);
     }
 
-    GroupEntry startedBy(List<Integer> servers) {
-        List<Integer> others = without(unstarted, servers);
+    GroupEntry startedBy(List<Integer> started) {
+        List<Integer> others = without(unstarted, started);
         return new GroupEntry(
                 number,
                 founders,

@@ -68,7 +68,7 @@ public final class Trace {
 
     private void pass(TxId id, @Nullable Stage next, @Nullable String newLabel) {
         // Births follow a clock, so their low bits are not evenly spread until they have been mixed.
-        int hash = (int) ((id.origin() + id.birth()) * 0x9E3779B97F4A7C15L >>> 40);
+        int hash = (int) (((id.origin() + id.birth()) * 0x9E3779B97F4A7C15L) >>> 40);
         if (hash % ONE_IN != 0) {
             return;
         }

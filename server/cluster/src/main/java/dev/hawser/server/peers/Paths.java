@@ -66,7 +66,6 @@ public final class Paths implements Mesh {
      * A group's leader as last heard from.
      *
      * @param settled every attempt that the group prepared with a proposal up to this time is decided there
-     * @param last the group has logged this time, so whatever it validates from now on gets a later one
      */
     public record Leader(int server, int term, long settled, long heardAtMicros) {}
 

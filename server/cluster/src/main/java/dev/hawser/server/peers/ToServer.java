@@ -40,7 +40,6 @@ public sealed interface ToServer extends Message {
      * @param takesReplicas whether it is a store whose disk works, and that is not about to stop
      * @param fitToLead the groups in which it is a voter that has caught up
      * @param takesProcesses whether it is a gateway that is ready
-     * @param processes how many it serves
      * @param heap how much of its heap the data takes
      * @param era the era of its copy's version
      * @param loopDelayMicros how long work has lately waited for the busiest of its replicas' loops

@@ -50,7 +50,7 @@ public final class ShareObjects {
 
     /** Returns about how much of the heap a delete takes for as long as it is remembered. */
     private static long heldBytesOfDelete(Key key) {
-        return HELD_BYTES_PER_ENTRY + key.length();
+        return HELD_BYTES_PER_ENTRY + (long) key.length();
     }
 
     /** Returns about how much of the heap it has let go of so far. A frozen copy keeps alive what it had of that. */

@@ -21,13 +21,9 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Starts and discards this server's replicas as the directory says. It runs on the control loop. */
 public final class LocalReplicas {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
-
     private final Control control;
     private final Placer placer;
     private final ReplicaHost host;

@@ -18,7 +18,8 @@ final class LoopDelay {
     void onTick(long nowMicros) {
         if (ticks > 0) {
             long lateMicros = nowMicros - tickedAtMicros - tickMicros;
-            averageMicros += (Math.max(-tickMicros / 4, Math.min(lateMicros, tickMicros / 4)) - averageMicros) / ticks;
+            long before = averageMicros;
+            averageMicros = before + (Math.max(-tickMicros / 4, Math.min(lateMicros, tickMicros / 4)) - before) / ticks;
         }
         ticks = Math.min(ticks + 1, AVERAGED_TICKS);
         tickedAtMicros = nowMicros;

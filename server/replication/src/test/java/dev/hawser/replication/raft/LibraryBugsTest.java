@@ -7,7 +7,6 @@ import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
 import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.replication.raft.BareGroup.Id;
 import dev.hawser.replication.raft.BareGroup.Packet;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftNodeStatus;
@@ -32,7 +31,7 @@ class LibraryBugsTest {
     void fourVotersCommitOnTwoAndThenLoseTheCommit() {
         var four = new BareGroup(4);
         four.deliverOnly(packet -> false);
-        four.node(1).changeMembership(new Id(4), REMOVE_MEMBER, 0);
+        four.node(1).changeMembership(new BareGroup.Id(4), REMOVE_MEMBER, 0);
 
         // Node 2 wins with nodes 3 and 4, and commits with node 4 alone.
         four.deliverOnly(packet -> packet.isWithin(2, 3, 4)
@@ -73,7 +72,7 @@ class LibraryBugsTest {
         // Node 3 lacks entries, has stood in vain a few times, and has then been restarted.
         var state = new RestoredRaftState(
                 factory.createRaftEndpointPersistentStateBuilder()
-                        .setLocalEndpoint(new Id(3))
+                        .setLocalEndpoint(new BareGroup.Id(3))
                         .setVoting(true)
                         .build(),
                 factory.createRaftGroupMembersViewBuilder()
@@ -175,7 +174,7 @@ class LibraryBugsTest {
 
     private CompletableFuture<?> change(int id, MembershipChangeMode mode) {
         long index = group.node(1).getCommittedMembers().getLogIndex();
-        var outcome = group.node(1).changeMembership(new Id(id), mode, index);
+        var outcome = group.node(1).changeMembership(new BareGroup.Id(id), mode, index);
         group.runSeconds(5);
         return outcome;
     }

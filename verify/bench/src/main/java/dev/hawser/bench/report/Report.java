@@ -316,6 +316,7 @@ public final class Report {
         node.put("samples", samples.size());
     }
 
+    @SuppressWarnings("ReferenceEquality") // Only the root has the stale views, whatever another node holds.
     private void putTimeline(ObjectNode node, IntFunction<Bucket> ofSecond) {
         ArrayNode timeline = node.putArray("timeline");
         for (int second = -plan.warmupSeconds(); second < plan.durationSeconds() + plan.afterSeconds(); second++) {

@@ -77,7 +77,6 @@ public record Schedule(String run, int processes) implements Workload {
     private static final class Editor implements Script {
         private static final List<Edit> ROUND = List.of(Edit.values());
 
-        private final SimulatedProcess process;
         private final int owners;
         private final String own;
         private final SharedList<Note> jobs;
@@ -87,7 +86,6 @@ public record Schedule(String run, int processes) implements Workload {
         private long amountInFlight;
 
         Editor(SimulatedProcess process, int owners) {
-            this.process = process;
             this.owners = owners;
             this.own = jobOf(process.number());
             this.jobs = process.holdings(0).jobs();

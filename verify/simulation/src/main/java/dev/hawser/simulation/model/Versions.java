@@ -55,12 +55,6 @@ final class Versions<S> {
                 || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == Fit.REJECTED);
     }
 
-    private String stateAfter(List<List<Step<?>>> transactions, long time) {
-        S state = subject.copy(at(time));
-        transactions.forEach(steps -> own(steps).forEach(step -> step.replay(state)));
-        return state.toString();
-    }
-
     private Fit run(List<Step<?>> steps, S state) {
         try {
             return own(steps).stream().allMatch(step -> step.replay(state).equals(step.result()))

@@ -324,7 +324,7 @@ class BoundedMemoryTest {
         assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Refused.class);
         assertThat(run(story, office, counter::get)).isInstanceOf(Outcome.Committed.class);
         if (mustTakeDeletes) {
-            assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 3 * 2);
+            assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 3 * 2L);
             assertThat(run(story, office, tx -> items.delete(tx, 1))).isInstanceOf(Outcome.Committed.class);
         }
         assertThat(story.await(office.hawser().resolveAsync(first.id()))).isInstanceOf(Resolution.Committed.class);
@@ -506,7 +506,7 @@ class BoundedMemoryTest {
             story.passMillis(50);
         }
 
-        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3);
+        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3L);
     }
 
     @Test
@@ -527,7 +527,7 @@ class BoundedMemoryTest {
             story.passMillis(50);
         }
         assertThat(story.await(store.report()).heap().level()).isEqualTo(Heap.Level.CLOSED);
-        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3);
+        assertThat(story.await(store.report()).heap().historyBytes()).isLessThan(heapBytes / 4 * 3L);
 
         assertThat(story.await(office.hawser().resolveAsync(committed))).isInstanceOf(Resolution.Committed.class);
         assertThat(story.await(office.hawser().resolveAsync(unknown))).isInstanceOf(Resolution.NothingWritten.class);

@@ -132,7 +132,7 @@ class FinalNoTest {
     /** The attempt is lost on its way to the groups, and the box has moved by the time that it is repeated. */
     private CompletableFuture<? extends Outcome<?>> startBeforeAMove(Consumer<Transaction> body) {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
-        var call = weigher.hawser().runAsync(body::accept);
+        var call = weigher.hawser().runAsync(body);
         story.passMillis(20);
         mend.run();
         moveBox("A-1", "A-2");

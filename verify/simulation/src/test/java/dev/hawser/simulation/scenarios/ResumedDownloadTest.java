@@ -234,7 +234,7 @@ class ResumedDownloadTest {
     }
 
     private void commit(Consumer<Transaction> body) {
-        var committed = (Outcome.Committed<?>) story.await(office.hawser().runAsync(body::accept));
+        var committed = (Outcome.Committed<?>) story.await(office.hawser().runAsync(body));
         assertThat(committed.inView()).isTrue();
         history.put(committed.time(), contents(office, office.hawser().snapshot()));
     }

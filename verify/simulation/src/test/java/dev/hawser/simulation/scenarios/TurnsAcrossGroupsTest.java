@@ -28,7 +28,7 @@ class TurnsAcrossGroupsTest {
                     writer.share(story.shares.get(number % 2)).counter("hot").set(tx, sum % 1_000 + 1);
                 }
             });
-            story.passMillis(round % 8 * 5);
+            story.passMillis(round % 8 * 5L);
             crowd.finish();
             story.passMillis(100 + round);
         }

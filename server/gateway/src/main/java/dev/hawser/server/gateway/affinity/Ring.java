@@ -158,7 +158,7 @@ public final class Ring {
                 .filter(index -> gateways.get(index).isReady())
                 .filter(index -> gateways.get(index).load() + (index < own ? 1 : 0) > load)
                 .count();
-        return load > meanLoad && load - emptiest.load() > Math.max(tolerance * load, (1 + fuller) * process.load());
+        return load > meanLoad && load - emptiest.load() > Math.max(tolerance * load, (1.0 + fuller) * process.load());
     }
 
     private List<Integer> byDistance(double position) {

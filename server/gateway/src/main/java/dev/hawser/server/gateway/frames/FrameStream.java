@@ -152,7 +152,8 @@ public final class FrameStream {
         for (ShareSet joining : joins.shareSets()) {
             joining.followMove(id);
         }
-        boolean moved = open.followMove(id) | aside.followMove(id);
+        boolean moved = open.followMove(id);
+        moved |= aside.followMove(id);
         OpenShare share = share(id);
         if (share != null) {
             if (moved) {

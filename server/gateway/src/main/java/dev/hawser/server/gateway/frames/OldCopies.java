@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -111,7 +112,7 @@ public final class OldCopies {
             return cost;
         }
 
-        private TreeMap<Long, Turnover.Version> versionsOf(Turnover.Version version) {
+        private NavigableMap<Long, Turnover.Version> versionsOf(Turnover.Version version) {
             return byShare.computeIfAbsent(version.turnover(), unused -> new TreeMap<>());
         }
     }

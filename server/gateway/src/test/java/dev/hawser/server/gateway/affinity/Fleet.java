@@ -16,7 +16,7 @@ final class Fleet {
     private static final int STEP_MILLIS = 10;
     private static final int PREPARING_MILLIS = 1_000;
 
-    final List<Process> processes = new ArrayList<>();
+    final List<Client> processes = new ArrayList<>();
     final Set<Integer> down = new HashSet<>();
     final Set<Integer> stores = new HashSet<>();
     /** The shares that each gateway has ever copied. */
@@ -31,14 +31,14 @@ final class Fleet {
     private final List<Runnable> due = new ArrayList<>();
     private long nowMillis;
 
-    final class Process {
+    final class Client {
         int[] shares;
         int gateway;
         private Footprint footprint;
         private boolean moving;
         private long restsUntilMillis;
 
-        private Process(int[] shares) {
+        private Client(int[] shares) {
             this.shares = shares;
             footprint = Footprint.of(shares, shareCount);
         }
@@ -68,8 +68,8 @@ final class Fleet {
     }
 
     /** Dials at random, and follows up to four referrals before the first open. */
-    Process connect(int... shares) {
-        var process = new Process(shares);
+    Client connect(int... shares) {
+        var process = new Client(shares);
         int at = random.nextInt(gateways.size());
         while (down.contains(at)) {
             at = random.nextInt(gateways.size());
@@ -93,7 +93,7 @@ final class Fleet {
     void fail(int server) {
         down.add(server);
         Ring ring = gateways.get(server).ring(addresses);
-        for (Process process : processesOf(server)) {
+        for (Client process : processesOf(server)) {
             gateways.get(server).addOwnLoad(-process.footprint.load());
             process.arrive(ring.fallbackOrder(process.footprint, random.nextBoolean()).stream()
                     .map(Integer::parseInt)
@@ -130,7 +130,7 @@ final class Fleet {
         return gateways.stream().map(Loads::ownLoad).toList();
     }
 
-    List<Process> processesOf(int server) {
+    List<Client> processesOf(int server) {
         return processes.stream().filter(process -> process.gateway == server).toList();
     }
 
@@ -148,11 +148,11 @@ final class Fleet {
         Loads loads = gateways.get(server);
         Ring ring = loads.ring(addresses);
         Ring atStart = ring;
-        List<Process> movable = processesOf(server).stream()
+        List<Client> movable = processesOf(server).stream()
                 .filter(process -> !process.moving && nowMillis >= process.restsUntilMillis)
                 .sorted(Comparator.comparingDouble(process -> -atStart.misfit(process.footprint)))
                 .toList();
-        for (Process process : movable) {
+        for (Client process : movable) {
             Loads.Move move = loads.hasRoomForMove() ? loads.beginMove(ring, process.footprint, false) : null;
             if (move != null) {
                 ring = loads.ring(addresses);
