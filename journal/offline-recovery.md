@@ -39,6 +39,7 @@ It cannot see a volume that was rolled back if no sealed folder remembers more. 
 - I took every command in a log for the state machine's. Leaders also log empty ones, to prove that they lead, and the first real folder failed on one.
 - I first called off every move that was under way. The saved folders of 0.3.0 showed that this forgets an operator's order that had been confirmed. The move now begins again.
 - I decided prepared attempts at each group's last logged time, and leapt afterwards. A leader pledges up to 25 ms beyond its log, so a client that moved over had a view above the entry that lifted a doubt, and kept that doubt for ever. The third seed with surviving clients found it.
+- A client closes once all its given addresses lead to another cluster. After it had moved over at a learned address, those could all be old servers, and its next reconnection closed it. The address that welcomed it now counts too.
 - The report printed ids in the servers' form, which an operator could not have found in an application's log. The simulation noticed, by failing to match them.
 
 ## What the simulation shows

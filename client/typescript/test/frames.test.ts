@@ -341,6 +341,19 @@ test('a process moves over to a recovered cluster that welcomes it, and names on
   expect(gateway.namedCluster).toBe(43n);
 });
 
+test('a process that has moved over at a learned address is not closed by old servers at the given ones', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start(['gateway:1']);
+  gateway.breakLink();
+  await gateway.welcome(42n, 32 << 20, ['learned:1']);
+  await gateway.breakLinksUntil('learned:1');
+  await gateway.welcome(43n);
+  await gateway.breakLinksUntil('gateway:1');
+
+  await gateway.refuseAsForeign();
+
+  expect(hawser.state).not.toBe('closed');
+});
+
 test('an address that now leads to another cluster is passed over, until all do', async () => {
   const { gateway, hawser } = await ScriptedGateway.start(['gateway:1', 'gateway:2']);
   gateway.breakLink();

@@ -77,6 +77,8 @@ export class Connection {
   readonly #failures = new Map<string, string>();
   /** The addresses that have led to another cluster, since the last welcome. */
   readonly #ofOtherClusters = new Set<string>();
+  /** Where a recovered cluster has welcomed the process. The given addresses may all be those of old servers that run on. */
+  #movedOverAt: string[] = [];
   #trouble: Problem;
   #session: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
@@ -372,6 +374,7 @@ export class Connection {
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       // It may name a new cluster, which was recovered without loss from ours. The old one then refuses that id.
+      if (this.#cluster !== 0n && this.#cluster !== message.cluster) this.#movedOverAt = [session.url];
       this.#cluster = message.cluster;
       this.#addresses.onWelcomed();
       this.probes.onWelcome();
@@ -428,7 +431,7 @@ export class Connection {
   /** A removed server's address may be given to another cluster, while the other addresses still work. */
   #onOtherCluster(text: string): void {
     this.#ofOtherClusters.add(this.#session!.url);
-    if (this.urls.every((url) => this.#ofOtherClusters.has(url))) this.close(text);
+    if ([...this.urls, ...this.#movedOverAt].every((url) => this.#ofOtherClusters.has(url))) this.close(text);
     else this.#abandon({ code: 'unavailable', text });
   }
 

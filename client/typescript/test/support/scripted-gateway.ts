@@ -34,13 +34,19 @@ export class ScriptedGateway {
   bytesSent = 0;
   /** Whether sockets act as Node's do over TLS: a packet that follows another in one turn of the event loop leaves at its end. */
   finishesWritesLater = false;
+  readonly #dialled: string[] = [];
   #listeners = new Map<string, (event: { data: unknown }) => void>();
 
   /** Connects a process that has the empty shares `yard` (1) and `ship` (2) open at time 100. */
   static async start(addresses = ['gateway:1']) {
     vi.useFakeTimers();
     const gateway = new ScriptedGateway();
-    const connecting = Hawser.connect(addresses, { openSocket: () => gateway.#accept() });
+    const connecting = Hawser.connect(addresses, {
+      openSocket: (url) => {
+        gateway.#dialled.push(url);
+        return gateway.#accept();
+      },
+    });
     await gateway.welcome();
     const hawser = await connecting;
     onTestFinished(() => {
@@ -75,11 +81,12 @@ export class ScriptedGateway {
   }
 
   /** Waits for the process to dial, and lets it in. */
-  async welcome(cluster = 42n, commitLimit = 32 << 20): Promise<void> {
+  async welcome(cluster = 42n, commitLimit = 32 << 20, gateways: string[] = []): Promise<void> {
     await vi.advanceTimersByTimeAsync(100);
     this.#listeners.get('open')!({ data: undefined });
     await vi.advanceTimersByTimeAsync(0);
-    await this.#say(new Writer().byte(1).i64(cluster).varint(0).varint(50).varint(0).varint(commitLimit));
+    const start = new Writer().byte(1).i64(cluster).varint(0).varint(50);
+    await this.#say(start.list(gateways, (out, host) => out.string(host)).varint(commitLimit));
   }
 
   /** Waits for the process to dial, and refuses it as one of another cluster. */
@@ -88,6 +95,15 @@ export class ScriptedGateway {
     this.#listeners.get('open')!({ data: undefined });
     await vi.advanceTimersByTimeAsync(0);
     await this.#say(new Writer().byte(2).byte(2).string('This is another cluster.'));
+  }
+
+  /** Breaks every link until the process dials this host. */
+  async breakLinksUntil(host: string): Promise<void> {
+    do {
+      const count = this.#dialled.length;
+      this.breakLink();
+      while (this.#dialled.length === count) await vi.advanceTimersByTimeAsync(10);
+    } while (!this.#dialled.at(-1)!.includes(host));
   }
 
   /** The cluster that the process named in its last hello. */

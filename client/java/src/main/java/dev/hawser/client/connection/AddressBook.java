@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the gateway to dial next, and how soon. The given addresses are shuffled, so that processes spread out, until a gateway says
@@ -25,6 +26,7 @@ final class AddressBook {
     private final RandomGenerator random;
     private final List<String> given;
     private final Set<String> leadingElsewhere = new HashSet<>();
+    private @Nullable String movedOverAt;
     private List<String> learned = List.of();
     private int nextGiven;
     private int triedInPass;
@@ -153,10 +155,17 @@ final class AddressBook {
         refusals = -size();
     }
 
-    /** Notes that a given address leads to another cluster, and tells whether all have done so since the last welcome. */
+    /** Notes that an address leads to another cluster, and tells whether all that count have done so since the last welcome. */
     boolean allLeadElsewhereWith(String address) {
-        leadingElsewhere.add(address);
-        return leadingElsewhere.containsAll(given);
+        if (isGiven(address) || address.equals(movedOverAt)) {
+            leadingElsewhere.add(address);
+        }
+        return leadingElsewhere.containsAll(given) && (movedOverAt == null || leadingElsewhere.contains(movedOverAt));
+    }
+
+    /** The given addresses may all be those of old servers that run on, so this one counts beside them from now on. */
+    void onMovedOver(String address) {
+        movedOverAt = address;
     }
 
     void onWelcomed() {

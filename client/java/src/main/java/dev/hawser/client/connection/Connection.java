@@ -386,6 +386,7 @@ public final class Connection {
             LOG.info(
                     "Moved over to cluster {}, which was recovered without loss from the one before.",
                     "%016x".formatted(welcome.cluster()));
+            addresses().onMovedOver(from.address());
         }
         cluster = welcome.cluster();
         addresses().onWelcomed();
@@ -413,8 +414,9 @@ public final class Connection {
         abandon(from, told);
         // An address that was only learned may since have gone to some other cluster, which says nothing about ours.
         // Nor does a given one, while another may still lead to ours.
-        boolean counts = addresses().isGiven(from.address())
-                && (problem.code() != Problem.Code.WRONG_CLUSTER || addresses().allLeadElsewhereWith(from.address()));
+        boolean counts = problem.code() == Problem.Code.WRONG_CLUSTER
+                ? addresses().allLeadElsewhereWith(from.address())
+                : addresses().isGiven(from.address());
         if (counts) {
             listener.onRejected(told);
         }

@@ -14,6 +14,7 @@ import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.simulation.acts.Disaster;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -217,6 +218,27 @@ class RecoverTest {
         recover(story, 1);
         story.cluster.await(
                 () -> client.hawser().state() == ConnectionState.CLOSED, Micros.ofSeconds(20), () -> "it is refused");
+    }
+
+    @Test
+    void anOldGatewayAtItsOnlyGivenAddressDoesNotCloseAProcessThatHasMovedOver() {
+        var story = new Scenario(Shape.plain(3, 3, 1).withGatewaysOnStores());
+        SimulatedClient client =
+                story.cluster.connect(story.cluster.newClient(0, List.of(story.cluster.server(3))), story.shares);
+        List<SimulatedServer> servers =
+                List.of(story.cluster.server(1), story.cluster.server(2), story.cluster.addServer(true, true));
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.subList(0, 2).forEach(recovery::seal);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        story.passMillis(10_000);
+        story.append(client, story.newLists(story.shares));
+
+        servers.forEach(SimulatedServer::kill);
+        story.passMillis(3_000);
+        servers.forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+
+        story.append(client, story.newLists(story.shares));
     }
 
     @Test
