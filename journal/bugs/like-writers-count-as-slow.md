@@ -20,5 +20,16 @@ It also shows with one server, no TLS and no fault, on busy cores: of 400 connec
 Writers were served evenly when the audit had the cores to itself (five to seven commits each), and when there were 100, with bodies of 40 ms or of 250 ms, though in the last case a round outlasts the deadline. Three quick writers kept their share beside three of 50 or 200 ms, and beside the latter also through pauses of the server. Every sum was right.
 That unevenness had [another cause](served-writers-pass-those-who-wait.md).
 
-**A second cause** showed when the deletion of the force shifted the story's random draws. With bodies that wait up to 150 ms, hardly any lease is short enough to be measured, so rests still began for writers that had asked for little by chance. On 0.3.0 the story fails for 3 of 12 seeds, and in one run a writer had 11 commits to the others' 5 to 7.
-A rest now ends as soon as a turn that it favours takes a third as long as the turn that caused it. All 12 seeds then gave 5 to 7. Feeding those turns into the group's measure did as well, but that measure would then stay high, as only rests refresh it. The cost is that one hiccup of a quick writer ends a rest early. It was not measured on real processes.
+**A second cause** showed when the story's random draws shifted. With bodies that wait up to 150 ms, hardly any lease is short enough for the leader's measure, so nearly every turn began a rest in favour of whoever had waited little in its one run: 473 tickets were put off in one story.
+The mistake was the client's, which took one chance wait for its pace. It now allows for the second longest of its last eight waits for a thread (`ThreadWaits`), so like writers ask for like leases, and one stall still buys no long one.
+
+| With waits of up to 150 ms | Seeds in which commits differ by over 2 | Calls out of time, on average |
+|---|---|---|
+| A rest ends as soon as a turn that it favours is no quicker | 8 of 40 | 18 |
+| The leader measures turns for each size of lease | 17 of 40 | 20 |
+| No rests at all, as a bound | 0 of 40 | 9 |
+| The first, and the client allows for its mean wait | 0 of 40 | 10 |
+| **Only the client, by the second longest wait** | 0 of 32 | 12 |
+
+The first had passed on 12 seeds and was taken for the cure. It is taken out again, as one hiccup of a quick writer would end a rest that it deserves. A mean would let one pause of 2 s lengthen some twenty leases.
+The cost is that a process which has twice been kept waiting counts as slow for up to eight runs. This was not measured on real processes. The TypeScript client has no threads to wait for.

@@ -98,6 +98,7 @@ final class Timing {
         lastBodyMicros = inBodyMicros;
         longestMicros = Math.max(longestMicros, tookMicros);
         threadWaitMicros = Math.max(0, tookMicros - inBodyMicros);
+        calls.threadWaits.add(threadWaitMicros);
     }
 
     /** Tells whether a run is under way, given how many have begun. */
@@ -114,9 +115,9 @@ final class Timing {
         return lastBodyMicros;
     }
 
-    /** Returns how long the slowest run took, the wait for a thread included. */
-    long longestMicros() {
-        return longestMicros;
+    /** Returns how long the next run may take, the wait for a thread included. */
+    long nextRunMicros() {
+        return Math.max(longestMicros, lastBodyMicros + calls.threadWaits.expectedMicros());
     }
 
     /** Returns how much of the last run was spent outside the body, waiting for the executor and then for the loop. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * slow turn, is served during the rest. If its turn is slow too it begins a shorter rest of its own, so rests inside rests soon end.
  *
  * <p>Where processors are short, leases are measured by chance, and those who ask for little are no quicker than the rest. So a turn must
- * also be slow beside what such turns have lately taken, and a rest ends as soon as a turn that it favours proves not to be quick.
+ * also be slow beside what such turns have lately taken.
  */
 final class Rests {
     private static final double SMOOTHING = 1.0 / 4;
@@ -50,7 +50,6 @@ final class Rests {
 
     /** Begins a rest if the turn that has just ended was slow. */
     void onTurnEnded(Ticket holder, long nowMicros) {
-        endRestsThatMisjudged(holder, nowMicros);
         Rest rest = restAfter(holder, nowMicros);
         if (holder.isInOneGroup() && !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
             quickTurnMicros += SMOOTHING * (nowMicros - holder.grantedAtMicros - quickTurnMicros);
@@ -60,23 +59,6 @@ final class Rests {
             rest.seenWrite = latestWrite.applyAsLong(rest.claims);
             running.add(rest);
             restingKeys.add(rest.claims, rest);
-        }
-    }
-
-    private void endRestsThatMisjudged(Ticket holder, long nowMicros) {
-        long heldMicros = nowMicros - holder.grantedAtMicros;
-        if (running.isEmpty() || heldMicros <= AskTurn.SPARE_LEASE_MICROS || !holder.isInOneGroup()) {
-            return;
-        }
-        SearchRations.Search search = queues.rations.begin(holder.owner());
-        for (Claim claim : search.toLookUp(holder.claims(), restingKeys)) {
-            restingKeys.forEachOverlapping(claim, search, held -> {
-                Rest rest = held.holder();
-                if (!isSlow(holder, rest.quickLeaseMicros)
-                        && settings.slowTurnFactor() * heldMicros >= rest.cause.heldMicros()) {
-                    rest.endsAtMicros = nowMicros;
-                }
-            });
         }
     }
 
@@ -195,7 +177,7 @@ final class Rests {
         private final SlowHolder cause;
         private final List<Claim> claims;
         private final long quickLeaseMicros;
-        private long endsAtMicros;
+        private final long endsAtMicros;
         private long seenWrite;
         private long seenAtMicros;
 
