@@ -2,6 +2,9 @@ import { TUNING } from '../tuning.js';
 import type { RecentOutages } from './recent-outages.js';
 import type { WaitForecast } from './wait-forecast.js';
 
+/** One successor is enough to keep the process in a key's queue, and each further call would wait a whole round longer. */
+const KEPT_BEHIND_HOLDER = 1;
+
 /** A call that has been trying to get its keys since then. */
 interface Member {
   readonly firstLossMs: number;
@@ -26,7 +29,7 @@ export interface TurnWait {
  * leader. A transaction stands in at most one line, so lines cannot deadlock.
  *
  * While the process is overloaded, a line that has become slow refuses its youngest calls. So an object that is wanted faster than
- * it can be had costs only its own transactions a refusal. The oldest few are never refused, so the process keeps its part of every key.
+ * it can be had costs only its own transactions a refusal. The oldest are never refused, so the process keeps its part of every key.
  */
 export class Lines {
   /** Those who wait behind each key's holder, each with what tells it that it holds the key now. */
@@ -46,7 +49,7 @@ export class Lines {
     const ticket = {
       isFirst: !this.#byKey.has(name),
       retryAfterMsIfRefused: (deadlineMs: number): number | undefined =>
-        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(share, waiting, member, deadlineMs),
+        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(share, waiting, KEPT_BEHIND_HOLDER, member, deadlineMs),
       leave: () => {
         waiting.delete(member);
         if (!ticket.isFirst) return;
@@ -72,7 +75,8 @@ export class Lines {
     const waiting = this.#awaitingTurns.get(share) ?? new Map<Member, number>();
     this.#awaitingTurns.set(share, waiting.set(member, performance.now()));
     return {
-      retryAfterMsIfRefused: (deadlineMs) => this.#retryAfterMsIfRefused(share, waiting, member, deadlineMs),
+      retryAfterMsIfRefused: (deadlineMs) =>
+        this.#retryAfterMsIfRefused(share, waiting, TUNING.leastInFlight, member, deadlineMs),
       end: () => {
         waiting.delete(member);
         if (waiting.size === 0) this.#awaitingTurns.delete(share);
@@ -83,6 +87,7 @@ export class Lines {
   #retryAfterMsIfRefused(
     share: number,
     line: Map<Member, unknown>,
+    kept: number,
     member: Member,
     deadlineMs: number,
   ): number | undefined {
@@ -91,9 +96,7 @@ export class Lines {
     const firstWaitedMs = nowMs - first.firstLossMs;
     const refuses =
       this.#isBacklog(share, member, nowMs) ||
-      (first !== member &&
-        line.size > TUNING.leastInFlight &&
-        this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
+      (first !== member && line.size > kept && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
     if (!refuses) return undefined;
     this.forecast.onRefused();
     return this.forecast.retryAfterBehindMs(firstWaitedMs);

@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the process is overloaded, a line that has become slow refuses its youngest calls, by the rule of {@link WaitForecast}. So
  * an object that is wanted faster than it can be had costs only its own transactions a refusal. The calls that await turns in one
- * share count as a line too, since each of them holds off other processes for as long as it waits. The oldest few in a line are
+ * share count as a line too, since each of them holds off other processes for as long as it waits. The oldest in a line are
  * never refused, so the process keeps its part of every key.
  */
 final class Lines {
+    /** One successor is enough to keep the process in a key's queue, and each further call would wait a whole round longer. */
+    private static final int KEPT_BEHIND_HOLDER = 1;
+
     private final ClientTuning tuning;
     private final WaitForecast forecast;
     private final RecentOutages outages;
@@ -182,25 +185,27 @@ final class Lines {
         /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. */
         long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
             if (turnShare != null) {
-                return judge(turnShare, Objects.requireNonNull(awaitingTurns.get(turnShare)), nowMicros, allowedMicros);
+                Set<Member> line = Objects.requireNonNull(awaitingTurns.get(turnShare));
+                return judge(turnShare, line, tuning.leastInFlight(), nowMicros, allowedMicros);
             }
             if (awaitedShare != null) {
-                return judge(awaitedShare, Objects.requireNonNull(byShare.get(awaitedShare)), nowMicros, allowedMicros);
+                Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
+                return judge(awaitedShare, line, tuning.leastInFlight(), nowMicros, allowedMicros);
             }
             for (KeyLine line : lines) {
                 if (line.waiting != null && !equals(line.holder)) {
-                    return judge(line.key.share, line.waiting, nowMicros, allowedMicros);
+                    return judge(line.key.share, line.waiting, KEPT_BEHIND_HOLDER, nowMicros, allowedMicros);
                 }
             }
             return 0;
         }
 
-        private long judge(ShareHandle share, Set<Member> line, long nowMicros, long allowedMicros) {
+        private long judge(ShareHandle share, Set<Member> line, int kept, long nowMicros, long allowedMicros) {
             Member first = line.iterator().next();
             long waitedMicros = first.call.diagnosis.sinceFirstLossMicros(nowMicros);
             boolean refuses = isBacklog(share, nowMicros)
                     || (!equals(first)
-                            && line.size() > tuning.leastInFlight()
+                            && line.size() > kept
                             && forecast.predictedWaitBehindMicros(waitedMicros) > allowedMicros);
             if (!refuses) {
                 return 0;
