@@ -141,6 +141,18 @@ class OrderOfTimesTest {
         assertThat(status(first).problems()).isEmpty();
     }
 
+    /** The gateway counts its wait in ticks, so after a pause the process's second copy comes before the refusal. */
+    @Test
+    void aCallThatIsSentTwiceWhileItWaitsForAMajorityIsStillRefused() {
+        third.cutPower();
+        behind.cutPower();
+        var call = add(first, "share2");
+        story.passMillis(500);
+        ahead.process().pause(Micros.ofMillis(400));
+
+        assertThat(end(call)).isInstanceOf(Outcome.Refused.class);
+    }
+
     @Test
     void soDoTwoGroupsThatOutliveHalfOfTheStores() {
         story.cluster.addServer(true, false).start();

@@ -49,6 +49,9 @@ final class InFlight {
     /** Whether any group has been sent it. Until then it can still be refused. */
     boolean sent;
 
+    /** How many copies of it have come in this session. Its process believes a refusal only if each of them gets one. */
+    int copies = 1;
+
     /** When to stop waiting for a better reason for its denial. */
     long denyAtMicros = Long.MAX_VALUE;
 
