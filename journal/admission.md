@@ -112,6 +112,12 @@ So paused consoles add one to three points to the growth of a run without them, 
 **`reconnect` misses its 5 s by this measure.** The p99 of each second was back to what it had been after 2 s, but calls on the header went on running out of time. The header was overloaded before the fault too. With this fault the consoles
 connect through a relay for the whole run, which we suspect of the slow handoff. We have not shown that.
 
+## How many calls a slow line keeps
+
+`HotKeyBacklogTest` allows an overload a p99 of 5 s, and had 4.92 to 5.04 s by seed. That was arithmetic, and not chance. A line never refused its oldest four, a round of sixty processes takes a second, and each call behind a key's holder waits a round more.
+The process has one ticket for the key however many wait behind it, so the other three gained it nothing. A key's line now keeps one. In two seeds each, the p99 fell from 4,976 and 4,922 ms to 2,499 and 2,507 ms.
+The commits were 3,044 and 3,025 before, and 3,071 and 3,043 after, and the process with the fewest had 43 or 46 before, and 46 after. The cost is that in a lasting overload a third call on one key can be refused, where only a sixth could. It was not measured on real processes.
+
 ## Callers that try again
 
 Refusals count as growth, so a thousand callers that each try again after a refusal kept an overload going for ever. In the steady state they cannot be told from a real one. The only way that we found is to stop refusing and look:

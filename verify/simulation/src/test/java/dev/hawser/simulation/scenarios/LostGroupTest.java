@@ -86,6 +86,7 @@ class LostGroupTest {
     @Test
     void theShareSaysByNameThatItIsOutAndOnlyTheLastWholeSnapshotHasIt() {
         story.append(client, lists);
+        long lostAtMicros = client.loop().nowMicros();
         Runnable bringBack = loseUntilOut();
         story.append(client, lists.subList(0, 1));
 
@@ -102,7 +103,7 @@ class LostGroupTest {
         assertThat(lists)
                 .allMatch(list ->
                         Lists.read(whole, client.share(list.share()), list).size() == 1);
-        assertThat(whole.age()).isGreaterThan(Duration.ofSeconds(3));
+        assertThat(whole.age()).isGreaterThan(onItsClockSince(lostAtMicros));
         var insideBody = client.hawser().runAsync(tx -> client.hawser().lastWholeSnapshot());
         story.passMillis(10);
         assertThatThrownBy(insideBody::join).hasCauseInstanceOf(IllegalStateException.class);
@@ -117,10 +118,11 @@ class LostGroupTest {
     @Test
     void aProcessWhoseSharesAreAllOutOfReachKeepsThemUntilItOpensAHealthyOne() {
         client.close(HEALTHY);
+        long lostAtMicros = client.loop().nowMicros();
         Runnable bringBack = lose(LOST);
         story.passMillis(5_000);
         assertThat(snapshot().shares()).containsExactly(LOST);
-        assertThat(snapshot().age()).isGreaterThan(Duration.ofSeconds(5));
+        assertThat(snapshot().age()).isGreaterThan(onItsClockSince(lostAtMicros));
 
         story.cluster.await(client.open(List.of(HEALTHY)), Micros.ofMillis(500), "the healthy share opens");
 
@@ -265,6 +267,11 @@ class LostGroupTest {
                 .meshes()
                 .tap((from, to, message) ->
                         from != gateway.id() || to.kind() != Mailbox.Kind.GROUP || to.number() != group);
+    }
+
+    /** An age is measured on the process's clock, which may run slow. */
+    private Duration onItsClockSince(long micros) {
+        return Duration.ofNanos(1_000 * (client.loop().nowMicros() - micros));
     }
 
     private Runnable lose(String share) {
