@@ -49,7 +49,9 @@ export class Lines {
     const ticket = {
       isFirst: !this.#byKey.has(name),
       retryAfterMsIfRefused: (deadlineMs: number): number | undefined =>
-        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(share, waiting, KEPT_BEHIND_HOLDER, member, deadlineMs),
+        ticket.isFirst
+          ? undefined
+          : this.#retryAfterMsIfRefused(share, waiting, KEPT_BEHIND_HOLDER, member, deadlineMs),
       leave: () => {
         waiting.delete(member);
         if (!ticket.isFirst) return;
