@@ -121,6 +121,10 @@ class RecoverTest {
         assertThat(folder.resolve("second")).doesNotExist();
         build("second", "3.sealed", "--accept-data-loss=0,1,2").succeeded();
         assertThat(step("install", 2, "second").failed()).contains("may hold commits that the recovery has lost");
+        step("seal", 2, "2.late").succeeded();
+        assertThat(step("install", 2, "second").failed()).contains("built without it");
+        build("stale", "1.sealed", "2.sealed").succeeded();
+        assertThat(step("install", 3, "stale").failed()).contains("lacks what the folder has");
         cluster.server(2).wipe();
         installAndStart("second");
 

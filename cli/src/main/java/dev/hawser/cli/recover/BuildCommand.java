@@ -76,7 +76,7 @@ final class BuildCommand extends PrintingCommand {
             }
             var rebuild = new Rebuild(folders);
             List<Member> members = members(rebuild.directory().layout());
-            out().print(new ReportText(rebuild, folders));
+            out().print(new ReportText(rebuild));
             out().flush();
             if (!isAccepted(rebuild.losses())) {
                 return LOSS_NOT_ACCEPTED;

@@ -27,7 +27,7 @@ final class OutputFile implements Closeable {
     static void check(Path path) {
         if (Files.exists(path)) {
             throw new IllegalArgumentException(
-                    path + " exists, and a recovery never overwrites a file. If this step has written it,"
+                    path + " exists, and a recovery never overwrites a file. If this step has just written it,"
                             + " it is whole: go on with the next. Otherwise choose another name.");
         }
         if (!Files.isDirectory(folderOf(path)) || !Files.isWritable(folderOf(path))) {

@@ -5,23 +5,18 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
-import dev.hawser.server.recovery.SealedFolder;
 import dev.hawser.server.store.safety.OfflineVotes.Unshared;
 import java.util.List;
 
 /** What a recovery keeps and what it may lose, for people. No list in it is cut short, as the operator has no other. */
-record ReportText(Rebuild rebuild, List<SealedFolder> folders) {
+record ReportText(Rebuild rebuild) {
     @Override
     public String toString() {
         Directory directory = rebuild.directory();
         Losses losses = rebuild.losses();
         var text = new StringBuilder("The folders of servers %s of cluster %s have %,d objects in %,d shares.%n"
                 .formatted(
-                        folders.stream()
-                                .map(SealedFolder::server)
-                                .distinct()
-                                .sorted()
-                                .toList(),
+                        rebuild.sources(),
                         Directory.nameOf(directory.cluster()),
                         rebuild.objectCount(),
                         directory.shares().count()));

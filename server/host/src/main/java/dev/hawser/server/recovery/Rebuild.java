@@ -17,6 +17,7 @@ import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.safety.OfflineGroup;
 import dev.hawser.server.store.safety.OfflineShares;
 import dev.hawser.server.store.safety.OfflineVotes;
+import dev.hawser.server.store.safety.OfflineVotes.Dropped;
 import dev.hawser.server.store.safety.OfflineVotes.Unshared;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The whole state of a cluster, as far as its sealed folders have it, in memory. It knows what may be lost before anything is written. */
@@ -75,6 +78,11 @@ public final class Rebuild {
         return lastTime;
     }
 
+    /** Returns the servers whose folders it has, in order. */
+    public List<Integer> sources() {
+        return folders.stream().map(SealedFolder::server).distinct().sorted().toList();
+    }
+
     public long objectCount() {
         return groups.values().stream().mapToLong(OfflineGroup::objectCount).sum();
     }
@@ -101,7 +109,7 @@ public final class Rebuild {
                 }
             });
         }
-        return RecoveredCluster.write(into, directory().cluster(), first.directory(), checkpoints);
+        return RecoveredCluster.write(into, directory().cluster(), sources(), first.directory(), checkpoints);
     }
 
     /** Terms and indexes go on from the old log's, so that what clients and witnesses know of it stays true. */
@@ -193,7 +201,7 @@ public final class Rebuild {
     /** What one group knows of another can show a loss that no folder admits to, such as that of volumes which were all rolled back. */
     private Losses reconcile() {
         var votes = new OfflineVotes(groups);
-        List<Unshared> aborted = votes.decideAll();
+        List<Dropped> aborted = votes.decideAll();
         List<Unshared> torn = votes.findTorn();
         for (Unshared commit : torn) {
             commit.missingFrom().forEach(group -> doubt(group, List.of("It lacks commits that other groups have.")));
@@ -227,11 +235,19 @@ public final class Rebuild {
                     group == null ? 0 : group.completeThrough(),
                     doubted.getValue()));
         }
+        // The votes alone commit an attempt, so one whose vote is lost may have been confirmed, and sound groups lack
+        // it too.
+        List<Dropped> dropped = aborted.stream()
+                .filter(part -> isAnyDoubted(part.attempt().missingFrom()))
+                .toList();
+        Set<Integer> unwritten =
+                dropped.stream().flatMap(part -> part.shares().stream()).collect(Collectors.toSet());
         return new Losses(
                 lossy,
                 shares.stream()
                         .filter(share -> share.lostBy() != 0
                                 || share.isNameless()
+                                || unwritten.contains(share.share().id())
                                 || isAnyDoubted(List.copyOf(share.possibleHolders())))
                         .map(OfflineShares.Outcome::share)
                         .toList(),
@@ -240,9 +256,7 @@ public final class Rebuild {
                         .map(OfflineShares.Outcome::share)
                         .toList(),
                 torn,
-                aborted.stream()
-                        .filter(attempt -> isAnyDoubted(attempt.missingFrom()))
-                        .toList());
+                dropped.stream().map(Dropped::attempt).distinct().toList());
     }
 
     private boolean isAnyDoubted(List<Integer> some) {

@@ -12,15 +12,18 @@ import dev.hawser.server.directory.copy.FolderLabel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A new cluster before its first start, as one file from which each of its servers gets its data folder. So no server has to learn its
  * cluster from another, which might be an old one.
  *
  * @param predecessor the cluster that it was recovered from
+ * @param sources the servers whose sealed folders it was built from
  * @param sections where each group's checkpoint is, by number
  */
-public record RecoveredCluster(Archive archive, long predecessor, Directory directory, List<Long> sections) {
+public record RecoveredCluster(
+        Archive archive, long predecessor, List<Integer> sources, Directory directory, List<Long> sections) {
     private static final String KIND = "recovered cluster of Hawser, format 1";
 
     /** Keeps the files of a sealed folder elsewhere. */
@@ -29,25 +32,34 @@ public record RecoveredCluster(Archive archive, long predecessor, Directory dire
         void moveIn(FolderLabel owner, List<String> names) throws IOException;
     }
 
-    static RecoveredCluster write(Archive into, long predecessor, Directory directory, List<Archive.Source> checkpoints)
+    static RecoveredCluster write(
+            Archive into,
+            long predecessor,
+            List<Integer> sources,
+            Directory directory,
+            List<Archive.Source> checkpoints)
             throws IOException {
         Archive.Writer writer = into.begin(KIND);
         List<Long> sections = new ArrayList<>();
         for (Archive.Source checkpoint : checkpoints) {
             sections.add(writer.add(checkpoint));
         }
-        var manifest = new ByteWriter().writeLong(predecessor);
+        var manifest = new ByteWriter().writeLong(predecessor).writeInts(sources);
         directory.write(manifest);
         writer.finish(manifest.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section))
                 .toArray());
-        return new RecoveredCluster(into, predecessor, directory, sections);
+        return new RecoveredCluster(into, predecessor, sources, directory, sections);
     }
 
     public static RecoveredCluster open(Archive archive) throws IOException {
         return archive.readManifest(
                 KIND,
                 in -> new RecoveredCluster(
-                        archive, in.readLong(), Directory.read(in), in.readList(ByteReader::readVarint)));
+                        archive,
+                        in.readLong(),
+                        in.readList(ByteReader::readInt),
+                        Directory.read(in),
+                        in.readList(ByteReader::readVarint)));
     }
 
     /**
@@ -74,12 +86,14 @@ public record RecoveredCluster(Archive archive, long predecessor, Directory dire
                 if (found.cluster() == directory.cluster()) {
                     return false;
                 }
-                requireDispensable(found);
+                requireDispensable(found, false);
                 found.seal(disk);
             } else if (found != null && found.cluster() == directory.cluster()) {
                 throw new IOException(
                         "it was sealed as a folder of this very cluster, which this file would take back to its start");
-            } else if (found == null && new DirectoryFile(disk).exists()) {
+            } else if (found != null) {
+                requireDispensable(found, true);
+            } else if (new DirectoryFile(disk).exists()) {
                 throw new IOException(
                         "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
             }
@@ -103,20 +117,22 @@ public record RecoveredCluster(Archive archive, long predecessor, Directory dire
         return true;
     }
 
-    /** A folder that nobody has sealed is sealed on the way only if it cannot hold anything that the recovery lacks. */
-    private void requireDispensable(FolderLabel found) throws IOException {
-        ServerEntry entry = directory.layout().server(found.server());
+    /** A seal alone is no consent to give a folder up, as the file may be an old one, or another cluster's. */
+    private void requireDispensable(FolderLabel found, boolean isSealed) throws IOException {
+        if (directory.provenance().predecessors().contains(found.cluster())) {
+            return;
+        }
         if (found.cluster() != predecessor) {
             throw new IOException(
-                    ("it belongs to %s, and this file was recovered from cluster %s. Nothing in it was changed. To give that"
-                                    + " folder up, run 'hawser recover seal' on it first")
+                    ("it belongs to %s, and this file was recovered from cluster %s, so it lacks what the folder has. Nothing"
+                                    + " in it was changed. Build from newly sealed files, or move the folder away to give it up")
                             .formatted(found.describe(), Directory.nameOf(predecessor)));
-        } else if (!directory.provenance().predecessors().contains(predecessor)
-                && entry != null
-                && entry.member().store()) {
+        }
+        ServerEntry entry = Objects.requireNonNull(directory.layout().server(found.server()));
+        if (entry.member().store() && !(isSealed && sources.contains(found.server()))) {
             throw new IOException(
-                    "it was not sealed, and may hold commits that the recovery has lost. Nothing in it was changed."
-                            + " Run 'hawser recover seal' on it, and build again with that file too");
+                    "this file was built without it, and it may hold commits that the recovery has lost. Nothing in it was"
+                            + " changed. Run 'hawser recover seal' on it and build again with that file too, or move the folder away to give it up");
         }
     }
 

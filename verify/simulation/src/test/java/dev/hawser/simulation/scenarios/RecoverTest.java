@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
+import dev.hawser.Outcome;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
@@ -98,6 +99,26 @@ class RecoverTest {
         story.cluster.awaitReady();
         assertThat(story.length(story.connect(story.shares.get(0)), lists.get(0)))
                 .isOne();
+    }
+
+    /** The votes alone commit it, so the group that survives need not have logged the decision. */
+    @Test
+    void aConfirmedCommitThatIsDroppedClosesItsShareInTheSoundGroupToo() {
+        var story = new Scenario(1, 2, 2);
+        SimulatedClient client = story.connect();
+        story.passMillis(1_100);
+        Runnable heal = story.loseBallotsTo(story.shares.get(0));
+        Job move = story.startAppending(client, story.newLists(story.shares));
+        story.cluster.await(move.ended(), Micros.ofSeconds(20), "the call ends");
+        assertThat(move.outcome()).isInstanceOf(Outcome.Committed.class);
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        client.process().kill();
+        heal.run();
+
+        Losses losses = recover(story, 1).losses();
+
+        assertThat(losses.dropped()).hasSize(1);
+        assertThat(losses.shares()).extracting(ShareEntry::name).containsExactlyElementsOf(story.shares);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.Vote;
@@ -32,14 +33,17 @@ public final class OfflineVotes {
      */
     public record Unshared(TxId id, long time, List<Integer> knownTo, List<Integer> missingFrom) {}
 
+    /** One group's part of an attempt that was aborted for lack of a vote, with the shares that it would have written. */
+    public record Dropped(Unshared attempt, List<Integer> shares) {}
+
     /** Takes all data groups by number. */
     public OfflineVotes(NavigableMap<Integer, OfflineGroup> groups) {
         this.groups = groups;
     }
 
     /** Leaves nothing undecided, and returns the attempts that were aborted only because some group has no vote on them. */
-    public List<Unshared> decideAll() {
-        Map<TxId, Unshared> dropped = new TreeMap<>();
+    public List<Dropped> decideAll() {
+        List<Dropped> dropped = new ArrayList<>();
         Map<Integer, List<Command>> commands = new TreeMap<>();
         groups.keySet().forEach(group -> commands.put(group, new ArrayList<>()));
         for (OfflineGroup group : groups.values()) {
@@ -58,7 +62,11 @@ public final class OfflineVotes {
                 }
                 if (!silent.isEmpty() && !others.isDenied() && others.reportedCommitTime() == 0) {
                     TxId id = prepared.id().id();
-                    dropped.put(id, unshared(id, 0, prepared.groups(), silent));
+                    List<Integer> written = prepared.claims().stream()
+                            .filter(claim -> claim.mode() != Claim.Mode.READ)
+                            .map(Claim::share)
+                            .toList();
+                    dropped.add(new Dropped(unshared(id, 0, prepared.groups(), silent), written));
                 }
                 for (int number : silent) {
                     others.add(number, new Vote.No(NO_VOTE));
@@ -71,7 +79,7 @@ public final class OfflineVotes {
         }
         commands.forEach(
                 (group, its) -> Objects.requireNonNull(groups.get(group)).log(its));
-        return List.copyOf(dropped.values());
+        return dropped;
     }
 
     /** Returns the remembered commits that some of their groups lack, by time. Nothing may be undecided. */
