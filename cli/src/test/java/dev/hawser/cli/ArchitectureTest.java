@@ -38,7 +38,7 @@ class ArchitectureTest {
     private static final Pattern RULINGS = Pattern.compile(String.join(
             "|",
             ".*\\.Vote\\$\\w+\\.<init>.*",
-            ".*\\.store\\.log\\.(Batch|Command\\$(Validate|Commit|Abort|Raise))\\.<init>.*",
+            ".*\\.store\\.log\\.(Batch(\\$Header)?|Command\\$(Validate|Committed|Prepare|Reach|Commit|Abort|Raise))\\.<init>.*",
             ".*\\.ClosedTimes\\.of\\(.*",
             ".*\\.(ToLane\\$Fenced|Findings\\$Outcome)\\.<init>.*",
             ".*\\.Ledger\\.(record|raise).*"));

@@ -17,6 +17,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
+import dev.hawser.server.store.safety.Decider;
 import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.lang.reflect.Field;
@@ -118,7 +119,9 @@ class FormatsTest {
                         "server.directory.group.Request",
                         "server.store.log.Command",
                         "replication.checkpoint.CheckpointHeader")
-                .bytes(List.of(Batch.header(300, 200, new ByteWriter()).toArray()))
+                .bytes(List.of(new Batch.Header(2, 40, 3, 300, 200)
+                        .write(new ByteWriter())
+                        .toArray()))
                 .bytes(feedAndCheckpointOfAGroup());
     }
 
@@ -140,7 +143,10 @@ class FormatsTest {
         var state = new GroupState(0);
         List<byte[]> pieces = new ArrayList<>();
         for (Command command : commands) {
-            var batch = new Batch(state.last() + 1_000, 0, List.of(command));
+            Decider.Draft draft = new Decider(state, 1).begin(state.last() + 1_000, 0, 0);
+            draft.decide(command);
+            byte[] batch = draft.finish();
+            pieces.add(batch);
             pieces.add(Applier.apply(state, state.index() + 1, batch).step().entries());
         }
         var checkpoint = new GroupCheckpoint(state, 1 << 10);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The current objects of one share, and its recent deletes. No older version is kept: the time of each key's last
  * write is enough to validate a read, and to work out the net change since any view.
  */
-public final class ShareObjects {
+public final class ShareObjects implements ShareView {
     /** The headers of its arrays and records, and its part of the tree, with references of eight bytes. */
     private static final int HELD_BYTES_PER_ENTRY = 80;
 
@@ -68,10 +68,17 @@ public final class ShareObjects {
         return deleteBytes;
     }
 
+    @Override
     public byte @Nullable [] objectAt(Key key) {
         return objects.get(key);
     }
 
+    @Override
+    public TreeEditor<byte[]> copyOfObjects() {
+        return objects.freeze().edit();
+    }
+
+    @Override
     public OrderedMap<byte[]> objects() {
         return objects;
     }
@@ -81,13 +88,13 @@ public final class ShareObjects {
         return lastWrite;
     }
 
-    /** Returns the time of the newest forgotten delete. */
+    @Override
     public long horizon() {
         return horizon;
     }
 
-    /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
-    public int largestBytes() {
+    @Override
+    public long largestBytes() {
         return largestBytes;
     }
 
@@ -99,7 +106,7 @@ public final class ShareObjects {
         }
     }
 
-    /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
+    @Override
     public boolean apply(Change change, long time) {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
@@ -122,7 +129,7 @@ public final class ShareObjects {
         return true;
     }
 
-    /** Returns a key of the span that was written after the time, as far as is remembered, or null. */
+    @Override
     public @Nullable Key writtenAfter(Span span, long time) {
         if (lastWrite <= time) {
             return null;
@@ -134,7 +141,7 @@ public final class ShareObjects {
         return lastWriteOf(span.from()) > time ? span.from() : null;
     }
 
-    /** Returns the time of the key's last write or delete, or 0 if none is remembered. */
+    @Override
     public long lastWriteOf(Key key) {
         long written = objects.timeOf(key);
         return written > 0 ? written : deletes.timeOf(key);

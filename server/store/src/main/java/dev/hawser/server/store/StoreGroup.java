@@ -23,8 +23,6 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.leader.Leader;
-import dev.hawser.server.store.log.Batch;
-import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
@@ -198,12 +196,9 @@ public final class StoreGroup {
         }
     }
 
-    private void count(Batch batch, Applier.Result result) {
-        for (int i = 0; i < batch.commands().size(); i++) {
-            Vote vote = result.votes().get(i);
-            if (vote instanceof Vote.Committed || batch.commands().get(i) instanceof Command.Commit) {
-                commits++;
-            } else if (vote instanceof Vote.No) {
+    private void countDenials(List<@Nullable Vote> votes) {
+        for (Vote vote : votes) {
+            if (vote instanceof Vote.No) {
                 denials++;
             }
         }
@@ -212,16 +207,13 @@ public final class StoreGroup {
     private final class Machine implements StateMachine {
         @Override
         public void apply(long index, byte[] command) {
-            Batch batch = leader != null ? leader.inFlight() : Batch.decode(command);
-            invariant(batch.stamp() == Batch.stampOf(command), "the batch at index %s is not the one proposed", index);
-            Applier.Result result = Applier.apply(state, index, batch);
+            Applier.Result result = Applier.apply(state, index, command);
             context.clock().onLogged(state.last());
             tail.add(result.step(), context.nowMicros());
-            count(batch, result);
+            commits += result.commitCount();
             countData();
-            if (leader != null) {
-                leader.onApplied(result);
-            }
+            // Only the leader knows of the noes that need no record.
+            countDenials(leader != null ? leader.onApplied(result) : result.votes());
         }
 
         @Override

@@ -2,7 +2,6 @@ package dev.hawser.server.store.ledger;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
@@ -134,11 +133,11 @@ public final class Ledger {
     }
 
     /** Records a commit on which these groups have voted. */
-    public void recordCommit(Attempt attempt, long time, List<Integer> groups) {
+    public void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups) {
         List<Integer> kept = groups.size() > 1 ? groups : List.of();
         var verdict = new Verdict(
                 Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time, attempt.digest(), kept);
-        add(attempt.id(), verdict).acknowledge(attempt.heardThrough());
+        add(attempt.id(), verdict).acknowledge(heardThrough);
     }
 
     public void recordDenial(AttemptId attempt, Denial.Reason reason) {

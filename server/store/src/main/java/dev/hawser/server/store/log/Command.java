@@ -10,9 +10,13 @@ import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
+import java.util.ArrayList;
 import java.util.List;
 
-/** One step of a group's log. Each is safe to apply more than once. */
+/**
+ * One step of a group. A leader is given a {@link Validate}, and logs what it decides in its place. It logs all the others as they are,
+ * and each of those is safe to ask for more than once.
+ */
 public sealed interface Command {
     void write(ByteWriter out);
 
@@ -39,6 +43,37 @@ public sealed interface Command {
             if (othersProposal != 0) {
                 out.writeVarint(othersProposal);
             }
+        }
+    }
+
+    /**
+     * An attempt has committed at once, and made these entries.
+     *
+     * @param heardThrough see {@link Attempt#heardThrough}
+     */
+    record Committed(AttemptId attempt, long time, long heardThrough, List<Integer> groups, Entries entries)
+            implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(100));
+            out.writeVarint(time).writeVarint(heardThrough).writeInts(groups).writeSlice(entries.bytes());
+        }
+    }
+
+    /** An attempt has passed, and keeps its marks until it is committed or aborted. */
+    record Prepare(List<Integer> groups, Attempt attempt, long proposal) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.writeWithDigest(out.writeByte(101).writeInts(groups));
+            out.writeVarint(proposal);
+        }
+    }
+
+    /** Whatever is committed or prepared from here on gets a later time. */
+    record Reach(long time) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(102).writeVarint(time);
         }
     }
 
@@ -142,17 +177,6 @@ public sealed interface Command {
         }
     }
 
-    /**
-     * Denies the attempts in the rest of its batch that would grow the data. Replicas differ in how full their heaps are,
-     * so none may go by its own.
-     */
-    record ForbidGrowth() implements Command {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(11);
-        }
-    }
-
     /** Has the group deny all later attempts, or take them again, unless it has a later order. Those that are prepared are still decided. */
     record SetReadOnly(ReadOnly order) implements Command {
         @Override
@@ -221,7 +245,7 @@ public sealed interface Command {
         }
     }
 
-    /** The commands that only logs of format 5 hold. {@code PastForces} replays them. */
+    /** The commands that only logs of format 5 hold. {@code PastForces} and {@code LoggedAttempts} replay them. */
     sealed interface Retired extends Command {
         record BeginEra(long id, int term) implements Retired {}
 
@@ -233,10 +257,22 @@ public sealed interface Command {
 
         record MovesChecked(int term) implements Retired {}
 
+        /** Denies the attempts in the rest of its batch that would grow the data. */
+        record ForbidGrowth() implements Retired {}
+
         @Override
         default void write(ByteWriter out) {
             throw new UnsupportedOperationException("a retired command is never logged again");
         }
+    }
+
+    /** Reads commands up to the end of the input. */
+    static List<Command> readAll(ByteReader in) {
+        List<Command> commands = new ArrayList<>();
+        while (in.hasMore()) {
+            commands.add(read(in));
+        }
+        return commands;
     }
 
     static Command read(ByteReader in) {
@@ -257,7 +293,7 @@ public sealed interface Command {
                         in.readVarint());
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             case 10 -> new Adopt(TxId.read(in), in.readLong());
-            case 11 -> new ForbidGrowth();
+            case 11 -> new Retired.ForbidGrowth();
             case 12 -> new TakePiece(SharePiece.read(in));
             case 13 -> new SealShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new KeepShare(in.readInt(), in.readInt());
@@ -275,6 +311,15 @@ public sealed interface Command {
             case 80 -> new NoteStoreSet(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
+            case 100 ->
+                new Committed(
+                        AttemptId.read(in),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readList(ByteReader::readInt),
+                        new Entries(in.readSlice()));
+            case 101 -> new Prepare(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint());
+            case 102 -> new Reach(in.readVarint());
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

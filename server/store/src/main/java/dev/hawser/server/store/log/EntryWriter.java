@@ -7,17 +7,17 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Workspace;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one commit's changes to one share, and notes them down as an entry of the share's log. */
 public final class EntryWriter implements Workspace {
-    private final ShareObjects share;
+    private final ShareView share;
     private final long time;
     private final ByteWriter changes;
 
     /** Takes an empty writer to collect the changes in. */
-    public EntryWriter(ShareObjects share, long time, ByteWriter changes) {
+    public EntryWriter(ShareView share, long time, ByteWriter changes) {
         this.changes = changes;
         this.share = share;
         this.time = time;

@@ -7,7 +7,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out, without merging any patch, whether a part could take an object past the limit on its size. */
-final class Growth {
+public final class Growth {
     /** No counter is larger. */
     static final int COUNTER_BYTES = 16;
 
@@ -25,8 +25,7 @@ final class Growth {
 
     private Growth() {}
 
-    /** The answer depends only on the objects, so all replicas give the same. */
-    static boolean mayPassLimit(ShareObjects share, Part part) {
+    static boolean mayPassLimit(ShareView share, Part part) {
         long mostBytes = share.largestBytes();
         for (Write write : part.writes()) {
             mostBytes += bytesOf(write);
@@ -34,7 +33,7 @@ final class Growth {
         return mostBytes > Fields.MAX_OBJECT_BYTES && mayPassLimitAtSomeKey(share, part);
     }
 
-    private static boolean mayPassLimitAtSomeKey(ShareObjects share, Part part) {
+    private static boolean mayPassLimitAtSomeKey(ShareView share, Part part) {
         Map<Key, Long> writtenBytes = new HashMap<>();
         for (Write write : part.writes()) {
             long written = writtenBytes.merge(write.key(), (long) bytesOf(write), Long::sum);
@@ -52,7 +51,7 @@ final class Growth {
      * Returns the key of a patch that may take an object past the limit together with a place or an append of the same part, or null.
      * Those write keys that they do not name. A rehearsal cannot settle that, as it gives appends other keys than the commit will.
      */
-    static @Nullable Key patchPastLimitInAnOrder(ShareObjects share, Part part, long snapshot) {
+    static @Nullable Key patchPastLimitInAnOrder(ShareView share, Part part, long snapshot) {
         int madeBytes = -1;
         long mostBytes = 0;
         for (Write write : part.writes()) {
@@ -86,7 +85,8 @@ final class Growth {
         return null;
     }
 
-    private static int bytesOf(Write write) {
+    /** Returns a size by which the write can grow its object at most. */
+    public static int bytesOf(Write write) {
         return write instanceof Change.Add ? COUNTER_BYTES : write.fieldBytes();
     }
 }

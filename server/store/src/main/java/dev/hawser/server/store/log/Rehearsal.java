@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.TreeWorkspace;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -40,14 +41,14 @@ public final class Rehearsal {
     /** The object that a patch copies is neither logged nor sent, and replaces one of its own size. */
     private static final int COPIED_BYTES_PER_BYTE = 16;
 
-    private final IntFunction<ShareObjects> shares;
+    private final IntFunction<ShareView> shares;
     private long rehearsedBytes;
     private boolean growthForbidden;
 
     /** Whether the write that is being tried is one whose cost counts. */
     private boolean charging;
 
-    public Rehearsal(IntFunction<ShareObjects> shares) {
+    public Rehearsal(IntFunction<ShareView> shares) {
         this.shares = shares;
     }
 
@@ -102,7 +103,7 @@ public final class Rehearsal {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
         long grownBytes = 0;
         for (Part part : attempt.parts()) {
-            ShareObjects share = shares.apply(part.share());
+            ShareView share = shares.apply(part.share());
             Set<Key> changed = new HashSet<>();
             Workspace copy = copyOf(share, changed);
             var effects = new Effects(copy, Long.MAX_VALUE, attempt.id());
@@ -125,8 +126,8 @@ public final class Rehearsal {
     }
 
     /** While growth is forbidden, the copy notes which keys are changed. */
-    private Workspace copyOf(ShareObjects share, Set<Key> changed) {
-        return new TreeWorkspace(share.freeze().objects().edit(), (change, result) -> {
+    private Workspace copyOf(ShareView share, Set<Key> changed) {
+        return new TreeWorkspace(share.copyOfObjects(), (change, result) -> {
             charge(change, result);
             if (growthForbidden) {
                 changed.add(change.key());

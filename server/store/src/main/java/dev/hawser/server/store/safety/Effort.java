@@ -7,7 +7,7 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.log.Rehearsal;
@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * on fields, passes over the whole of its object, and a claim is compared with the claims that others hold nearby. That
  * effort is added up before any of it is spent. It is counted in bytes, each of which takes about a nanosecond at worst.
  *
- * <p>The count depends only on the state, so all replicas agree on it, and a change of these constants is a change of
- * the log's format. What the writes themselves may cost is bounded by the {@link Rehearsal}.
+ * <p>What the writes themselves may cost is bounded by the {@link Rehearsal}.
  */
 public final class Effort {
     private static final long MAX_ATTEMPT_BYTES = 128 << 20;
@@ -34,19 +33,19 @@ public final class Effort {
     private static final int BYTES_PER_COMPARISON = 16;
     private static final Obstacle NOT_NOW = new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
 
-    private final GroupState state;
+    private final GroupView state;
     private long batchIndex;
     private long spentBytes;
 
     /** Makes a count that starts again with each batch that is applied to the state. */
-    public Effort(GroupState state) {
+    public Effort(GroupView state) {
         this.state = state;
     }
 
     /** Counts the effort of validating and applying the attempt, or returns why it must not be spent. */
     public @Nullable Obstacle spendOn(Attempt attempt) {
-        if (batchIndex != state.index) {
-            batchIndex = state.index;
+        if (batchIndex != state.applied().index) {
+            batchIndex = state.applied().index;
             spentBytes = 0;
         }
         var objects = new ObjectsSearched(attempt);
@@ -66,7 +65,7 @@ public final class Effort {
     public @Nullable Obstacle excessOf(Attempt attempt) {
         long mostBytes = 0;
         for (Part part : attempt.parts()) {
-            mostBytes += (long) state.share(part.share()).largestBytes()
+            mostBytes += state.share(part.share()).largestBytes()
                     * (part.guards().size() + part.writes().size());
         }
         return mostBytes > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
@@ -90,7 +89,7 @@ public final class Effort {
 
         ObjectsSearched(Attempt attempt) {
             for (Part part : attempt.parts()) {
-                ShareObjects share = state.share(part.share());
+                ShareView share = state.share(part.share());
                 for (Guard guard : part.guards()) {
                     if (guard instanceof Guard.Matches) {
                         add(part, share, guard.key());
@@ -104,7 +103,7 @@ public final class Effort {
             }
         }
 
-        private void add(Part part, ShareObjects share, Key key) {
+        private void add(Part part, ShareView share, Key key) {
             if (excess == null) {
                 byte[] object = share.objectAt(key);
                 bytes += object == null ? 0 : object.length;

@@ -29,7 +29,7 @@ final class Escrow {
 
     private long ownHighest;
 
-    Escrow(GroupState state, int share, Key key) {
+    Escrow(GroupView state, int share, Key key) {
         this.share = share;
         this.key = key;
         prepared = state.undecided.stakesIn(share, key);

@@ -62,7 +62,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         state.deleted.write(header);
         state.eras.write(header);
         state.ages.write(header);
-        header.writeVarint(state.storeSetVersion);
+        header.writeVarint(state.storeSetVersion).writeVarint(state.term).writeVarint(state.batchNumber);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
         add(prefix(Kind.READ_ONLY), List.of(encode(state.readOnly::write)).iterator());
         List<Consumer<ByteWriter>> prepared =
@@ -109,7 +109,11 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.eras = Eras.read(in);
                 state.ages.load(in);
                 // The checkpoints of folder format 5 end here.
-                state.storeSetVersion = in.hasMore() ? in.readInt() : 0;
+                if (in.hasMore()) {
+                    state.storeSetVersion = in.readInt();
+                    state.term = in.readInt();
+                    state.batchNumber = in.readVarint();
+                }
             }
             case READ_ONLY -> state.readOnly = ReadOnly.read(in);
             case PREPARED -> state.undecided.add(Prepared.read(in));

@@ -18,17 +18,16 @@ import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
-public final class GroupState {
+public final class GroupState extends GroupView {
     /** A process or a gateway that has missed more elections than this is taken to be of a lost history. */
     static final int MAX_ERAS = 16_384;
 
     final IntMap<ShareObjects> shares = new IntMap<>();
-    final Undecided undecided = new Undecided();
-    ReadOnly readOnly = ReadOnly.NEVER;
     final Ledger ledger = new Ledger();
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
@@ -43,14 +42,17 @@ public final class GroupState {
 
     private final ShareObjects neverWritten = new ShareObjects();
     long index;
-    long last;
     int highestPartner;
-    IdRanges deleted = IdRanges.NONE;
     long deletionVersion;
     Eras eras = Eras.NONE;
 
     /** Group 1 hears of each growth before it takes place. This is the highest number of groups that it has heard of, or 0. */
     int expectedGroups;
+
+    /** The term of the last batch, and its place in that term. */
+    int term;
+
+    long batchNumber;
 
     /** The highest version of the set of stores that the log has noted. */
     int storeSetVersion;
@@ -154,7 +156,7 @@ public final class GroupState {
         return undecided;
     }
 
-    /** Returns a share's objects. A share that was never written is empty, and takes no room. */
+    @Override
     public ShareObjects share(int id) {
         ShareObjects share = shares.get(id);
         return share == null ? neverWritten : share;
@@ -184,6 +186,22 @@ public final class GroupState {
         return droppedBytes;
     }
 
+    @Override
+    GroupState applied() {
+        return this;
+    }
+
+    @Override
+    void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups) {
+        ledger.recordCommit(attempt, heardThrough, time, groups);
+    }
+
+    @Override
+    void recordDenial(AttemptId attempt, Denial.Reason reason) {
+        ledger.recordDenial(attempt, reason);
+    }
+
+    @Override
     ShareObjects shareToWrite(int id) {
         ShareObjects share = shares.get(id);
         if (share == null) {

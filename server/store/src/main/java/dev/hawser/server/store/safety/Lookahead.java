@@ -8,9 +8,13 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.Entries;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Prefetches the objects of the commands that are about to be applied. It only reads, so no rule of the protocol rests on it. */
+/** Prefetches the objects of the commands that are about to be decided or applied. It only reads, so no rule of the protocol rests on it. */
 final class Lookahead {
     private final GroupState state;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -19,13 +23,15 @@ final class Lookahead {
         this.state = state;
     }
 
-    /** Prefetches for at least one command from the index on, and returns the index of the first that it has left out. */
-    int prefetch(List<Command> commands, int from) {
-        int next = from;
-        while (next < commands.size() && !prefetcher.isFull()) {
-            Command command = commands.get(next++);
+    /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
+    <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
+        int count = 0;
+        for (Iterator<T> next = items.iterator(); next.hasNext() && !prefetcher.isFull(); count++) {
+            Command command = commandOf.apply(next.next());
             if (command instanceof Command.Validate validate) {
                 add(validate.attempt());
+            } else if (command instanceof Command.Committed committed) {
+                add(committed.entries().changes());
             } else if (command instanceof Command.Commit commit) {
                 Prepared prepared = state.undecided.get(commit.attempt());
                 if (prepared != null) {
@@ -34,7 +40,13 @@ final class Lookahead {
             }
         }
         prefetcher.run();
-        return next;
+        return count;
+    }
+
+    private void add(List<Entries.ShareChange> changes) {
+        for (int i = 0; i < changes.size() && !prefetcher.isFull(); i++) {
+            state.share(changes.get(i).share()).prefetchFor(changes.get(i).change(), prefetcher);
+        }
     }
 
     private void add(Attempt attempt) {

@@ -3,7 +3,6 @@ package dev.hawser.server.store.safety;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.server.peers.Progress;
-import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import java.util.List;
 
@@ -33,7 +32,7 @@ public final class OfflineGroup implements SealedLog.Player {
         if (index > committedIndex) {
             completeThrough = completeThrough();
         }
-        Applier.apply(state, index, Batch.decode(command));
+        Applier.apply(state, index, command);
     }
 
     /**
@@ -70,7 +69,7 @@ public final class OfflineGroup implements SealedLog.Player {
 
     private void log(long stamp, List<Command> commands) {
         completeThrough = completeThrough();
-        Applier.apply(state, state.index + 1, new Batch(stamp, 0, commands));
+        new Applier(state, state.index + 1, stamp).applyAll(commands);
     }
 
     /**

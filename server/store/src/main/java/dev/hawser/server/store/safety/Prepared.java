@@ -39,6 +39,13 @@ public final class Prepared {
         writes = !attempt.writesNothing();
     }
 
+    Prepared copy() {
+        var copy = new Prepared(groups, attempt, proposal);
+        copy.earliestTime = earliestTime;
+        copy.parked = parked;
+        return copy;
+    }
+
     /** A write's mark keeps off all that a read's would, and most attempts write just what they have read. */
     private static List<Claim> withoutCoveredReads(List<Claim> claims) {
         if (claims.size() > FEW_CLAIMS) {

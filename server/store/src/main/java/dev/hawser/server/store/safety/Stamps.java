@@ -3,9 +3,7 @@ package dev.hawser.server.store.safety;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.server.peers.ClosedTimes;
-import dev.hawser.server.store.log.Batch;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 
 /**
@@ -28,7 +26,7 @@ public final class Stamps {
     private static final long REACH = 25_000;
 
     private final GroupState state;
-    private final Deque<Batch> inFlight = new ArrayDeque<>();
+    private final Deque<Long> inFlight = new ArrayDeque<>();
     private long nextStamp;
     private long pledged;
 
@@ -44,27 +42,16 @@ public final class Stamps {
         return nextStamp;
     }
 
-    /**
-     * Starts a batch with the {@link #next} stamp. Batches must be proposed in the order in which they are started.
-     *
-     * @param suggestedProposal the attempts that the batch prepares propose no lower time
-     */
-    public Batch startBatch(long suggestedProposal) {
+    /** Starts a batch, and returns its stamp, which is the {@link #next} one. Batches must be proposed in the order in which they are started. */
+    public long startBatch() {
         invariant(nextStamp >= pledged, "a batch is stamped %s after %s was pledged", nextStamp, pledged);
-        var batch = new Batch(nextStamp, suggestedProposal, new ArrayList<>());
-        inFlight.add(batch);
-        return batch;
-    }
-
-    /** Returns the batch that the log will hand back next. */
-    public Batch oldestInFlight() {
-        invariant(!inFlight.isEmpty(), "a leader is given a batch that it did not propose");
-        return inFlight.element();
+        inFlight.add(nextStamp);
+        return nextStamp;
     }
 
     /** Notes that the oldest batch in flight has been applied. */
     public void onApplied() {
-        long stamp = inFlight.remove().stamp();
+        long stamp = inFlight.remove();
         invariant(state.last() >= stamp, "the batch stamped %s has left the last time at %s", stamp, state.last());
     }
 
@@ -75,7 +62,7 @@ public final class Stamps {
 
     /** Returns closed times that hold for a hub which has the feed of exactly the batches applied so far. */
     public ClosedTimes pledge() {
-        long time = Math.min(inFlight.isEmpty() ? nextStamp : inFlight.element().stamp(), pledgeLimit());
+        long time = Math.min(inFlight.isEmpty() ? nextStamp : inFlight.element(), pledgeLimit());
         invariant(time >= pledged, "a pledge falls from %s to %s", pledged, time);
         pledged = time;
         return state.closedThrough(time);

@@ -13,7 +13,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.claims.Stakes;
 import dev.hawser.server.store.log.Obstacle;
@@ -39,9 +39,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Validator {
 
-    private final GroupState state;
+    private final GroupView state;
 
-    public Validator(GroupState state) {
+    public Validator(GroupView state) {
         this.state = state;
     }
 
@@ -56,7 +56,7 @@ public final class Validator {
                 return Obstacle.lasting(Denial.Reason.SHARE_DELETED, part.share(), Key.EMPTY);
             }
         }
-        Obstacle absence = state.moves.absenceIn(attempt);
+        Obstacle absence = state.applied().moves.absenceIn(attempt);
         if (absence != null) {
             return absence;
         }
@@ -100,7 +100,7 @@ public final class Validator {
     @Nullable
     Obstacle staleRead(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            ShareObjects share = state.share(part.share());
+            ShareView share = state.share(part.share());
             boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
                 Key written = share.writtenAfter(read, attempt.snapshot());
@@ -151,7 +151,7 @@ public final class Validator {
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
-        ShareObjects share = state.share(part.share());
+        ShareView share = state.share(part.share());
         Map<Key, Escrow> escrows = new TreeMap<>();
         Function<Key, Escrow> newEscrow = key -> new Escrow(state, part.share(), key);
         for (Guard guard : part.guards()) {

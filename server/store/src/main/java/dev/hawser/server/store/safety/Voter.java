@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader may say and decide outside the log. Every other vote comes out of the {@link Applier}, and so is durable on a
- * majority before anybody hears it.
+ * What a leader may say and decide outside the log. Every other vote comes out of the {@link Decider}, once its batch is
+ * durable on a majority.
  *
  * <p>A leader may have been deposed without knowing it, and its state is then an old prefix of the log. So each rule here either
  * rests on a fact that no later entry can undo, or on a proof that the leader still led.

@@ -7,13 +7,16 @@
  *
  * <ol>
  *   <li>{@link dev.hawser.server.store.safety.Validator} says whether an attempt may commit.
- *   <li>{@link dev.hawser.server.store.safety.Applier} is the commit protocol as every replica runs it from the log.
+ *   <li>{@link dev.hawser.server.store.safety.Rules} makes a vote and a time of that, and
+ *       {@link dev.hawser.server.store.safety.Commits} the entries.
+ *   <li>{@link dev.hawser.server.store.safety.Decider} runs both on the leader, ahead of replication, and logs the effects.
+ *   <li>{@link dev.hawser.server.store.safety.Applier} applies those on every replica.
  *   <li>{@link dev.hawser.server.store.safety.Voter} is the little that a leader may say without the log.
  *   <li>{@link dev.hawser.server.store.safety.Stamps} gives batches their times, and lets a leader close time ahead of the log.
  *   <li>{@link dev.hawser.server.store.safety.Moves} says which shares the group serves, and how one leaves or arrives.
  * </ol>
  *
- * <p>The other classes hold the state that these five work on, and bound what an attempt may cost.
+ * <p>The other classes hold the state that these work on, and bound what an attempt may cost.
  */
 @NullMarked
 package dev.hawser.server.store.safety;

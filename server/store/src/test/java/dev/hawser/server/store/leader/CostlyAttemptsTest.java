@@ -23,6 +23,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.feed.FeedTail;
+import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.ScriptedGroup;
@@ -31,7 +32,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a leader keeps out of its log, its memory and its queues for turns. */
@@ -43,15 +43,14 @@ class CostlyAttemptsTest {
     private final GroupContext context = new LoneServer().contextOn(loop);
     private final ScriptedGroup group = new ScriptedGroup();
     private final NotingReplica replica = new NotingReplica();
-    private final Leader leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1);
+    private final Leader leader;
     private final List<Command> logged = new ArrayList<>();
     private final List<ToLane> heard = new ArrayList<>();
-    private int applied;
 
-    @BeforeEach
-    void leadAGroupWithALargeObject() {
+    CostlyAttemptsTest() {
         group.commit(group.attempt(new Change.Put(BIG, Fields.of("cargo", new byte[1_000_000]))));
         context.courier().open(Mailbox.Kind.LANE, 0, ToLane::read, (from, message) -> heard.add(message));
+        leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1);
         leader.start();
         loop.passMillis(50);
         replicate();
@@ -67,7 +66,7 @@ class CostlyAttemptsTest {
         replicate();
 
         assertThat(votes()).containsExactly(new Vote.No(new Denial(Denial.Reason.TOO_MUCH_WORK, SHARE, BIG)));
-        assertThat(logged).noneMatch(Command.Validate.class::isInstance);
+        assertThat(logged).allMatch(effect -> effect instanceof Command.Deny || effect instanceof Command.BeginEra);
     }
 
     @Test
@@ -167,10 +166,10 @@ class CostlyAttemptsTest {
 
     /** Applies batches until the leader proposes no more. */
     private void replicate() {
-        for (loop.settle(); applied < replica.batches; loop.settle()) {
-            applied++;
-            logged.addAll(leader.inFlight().commands());
-            leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, leader.inFlight()));
+        for (loop.settle(); !replica.proposed.isEmpty(); loop.settle()) {
+            byte[] batch = replica.proposed.remove();
+            logged.addAll(Batch.decode(batch).effects());
+            leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, batch));
         }
     }
 

@@ -3,15 +3,17 @@ package dev.hawser.server.store.leader;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.log.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
-/** Counts what is proposed, and replicates nothing. */
+/** Keeps what is proposed, and replicates nothing. */
 final class NotingReplica implements Replica {
-    int batches;
+    final Deque<byte[]> proposed = new ArrayDeque<>();
 
     @Override
     public void propose(byte[] command) {
-        batches++;
+        proposed.add(command);
     }
 
     @Override

@@ -35,7 +35,6 @@ class PledgesTest {
         leader.start();
         loop.passMillis(30);
         applyTheBatchInFlight();
-        replica.batches = 0;
         context.courier()
                 .open(Mailbox.Kind.HUB, 0, ToHub::read, (from, pledge) -> heard.add(((ToHub.Pledge) pledge).closed()));
     }
@@ -46,7 +45,7 @@ class PledgesTest {
         long wanted = wantThePresent();
 
         assertThat(heard).singleElement().matches(closed -> closed.lowest() == wanted);
-        assertThat(replica.batches).isZero();
+        assertThat(replica.proposed).isEmpty();
     }
 
     @Test
@@ -55,7 +54,7 @@ class PledgesTest {
         wantThePresent();
 
         assertThat(heard).isEmpty();
-        assertThat(replica.batches).isOne();
+        assertThat(replica.proposed).hasSize(1);
     }
 
     @Test
@@ -69,17 +68,17 @@ class PledgesTest {
     @Test
     void nothingIsPledgedBeyondABatchInFlight() {
         var stamps = new Stamps(group.state());
-        Batch first = stamps.startBatch(0);
-        Applier.apply(group.state(), group.state().index() + 1, first);
+        long first = stamps.startBatch();
+        group.apply(first, false, List.of());
         stamps.onApplied();
-        stamps.next(first.stamp() + 1_000);
-        Batch second = stamps.startBatch(0);
-        stamps.next(first.stamp() + 2_000);
-        assertThat(stamps.pledge().last()).isEqualTo(second.stamp());
+        stamps.next(first + 1_000);
+        long second = stamps.startBatch();
+        stamps.next(first + 2_000);
+        assertThat(stamps.pledge().last()).isEqualTo(second);
 
-        Applier.apply(group.state(), group.state().index() + 1, second);
+        group.apply(second, false, List.of());
         stamps.onApplied();
-        assertThat(stamps.pledge().last()).isEqualTo(first.stamp() + 2_000);
+        assertThat(stamps.pledge().last()).isEqualTo(first + 2_000);
     }
 
     @Test
@@ -88,7 +87,7 @@ class PledgesTest {
         long pledged = stamps.pledge().last();
         stamps.next(1);
 
-        assertThat(stamps.startBatch(0).stamp()).isEqualTo(pledged);
+        assertThat(stamps.startBatch()).isEqualTo(pledged);
     }
 
     @Test
@@ -113,14 +112,15 @@ class PledgesTest {
         var next = new Leader(behind, group.state(), new FeedTail(1 << 10), replica, 2);
         next.start();
         loop.passMillis(10);
-        assertThat(replica.batches).isZero();
+        assertThat(replica.proposed).isEmpty();
 
         loop.passMillis(20);
-        assertThat(next.inFlight().stamp()).isBetween(pledged, behind.clock().now());
+        assertThat(Batch.decode(replica.proposed.element()).header().stamp())
+                .isBetween(pledged, behind.clock().now());
     }
 
     private void applyTheBatchInFlight() {
-        leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, leader.inFlight()));
+        leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, replica.proposed.remove()));
         loop.settle();
     }
 

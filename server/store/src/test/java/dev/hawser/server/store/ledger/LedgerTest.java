@@ -60,7 +60,7 @@ class LedgerTest {
         List<Integer> all = IntStream.rangeClosed(1, 256).boxed().toList();
         List<List<Integer>> kinds = List.of(List.of(7), List.of(2, 200), all);
         for (int birth = 1; birth <= 3_000; birth++) {
-            ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, 0, List.of()), birth + 20, kinds.get(birth % 3));
+            ledger.recordCommit(new AttemptId(id(birth), 1), 0, birth + 20, kinds.get(birth % 3));
         }
         var restored = new Ledger();
         var bytes = new AtomicLong();
@@ -108,8 +108,7 @@ class LedgerTest {
         for (long birth = 1; birth <= 1_000; birth++) {
             boolean adopted = birth == 10 || birth == 999;
             int number = adopted ? Attempt.ADOPTED_BASE + 1 : 1;
-            ledger.recordCommit(
-                    new Attempt(id(birth), number, 0, 0, adopted ? 0 : 5_000, List.of()), birth + 20, List.of(1));
+            ledger.recordCommit(new AttemptId(id(birth), number), adopted ? 0 : 5_000, birth + 20, List.of(1));
         }
 
         ledger.raiseFloors(10_000, 0);
@@ -225,7 +224,7 @@ class LedgerTest {
     }
 
     private void commit(long birth, long time, long heardThrough) {
-        ledger.recordCommit(new Attempt(id(birth), 1, 0, 0, heardThrough, List.of()), time, List.of(1));
+        ledger.recordCommit(new AttemptId(id(birth), 1), heardThrough, time, List.of(1));
     }
 
     private static TxId id(long birth) {

@@ -177,8 +177,8 @@ class ApplierTest {
     /** An outage can keep thousands undecided, each from another batch. */
     @Test
     void aPreparedAttemptDoesNotKeepItsBatchAlive() {
-        ByteWriter out = Batch.header(10, 0, new ByteWriter());
-        new Command.Validate(List.of(1, 2), group.attempt(put(A)), false).write(out);
+        ByteWriter out = new Batch.Header(1, 0, 1, 10, 0).write(new ByteWriter());
+        new Command.Prepare(List.of(1, 2), group.attempt(put(A)), 11).write(out);
         var batch = new WeakReference<>(applyAndReturn(out.takeArray()));
 
         System.gc();
@@ -188,7 +188,7 @@ class ApplierTest {
     }
 
     private byte[] applyAndReturn(byte[] batch) {
-        Applier.apply(group.state(), 1, Batch.decode(batch));
+        Applier.apply(group.state(), 1, batch);
         return batch;
     }
 

@@ -11,7 +11,6 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,9 +82,8 @@ class EffortTest {
         var cheap = group.attempt(new Change.Patch(SMALL, Fields.of("seal", new byte[1])));
         commands.add(new Command.Validate(List.of(1), cheap, true));
 
-        GroupState state = group.state();
-        List<@Nullable Vote> votes = Applier.apply(state, state.index() + 1, new Batch(state.last() + 10, 0, commands))
-                .votes();
+        List<@Nullable Vote> votes =
+                group.apply(group.state().last() + 10, false, commands).votes();
 
         assertThat(votes.get(0)).isNotNull();
         assertThat(votes.get(499)).as("no vote yet").isNull();

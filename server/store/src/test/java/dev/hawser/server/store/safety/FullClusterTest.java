@@ -9,7 +9,6 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,14 +94,11 @@ class FullClusterTest {
     }
 
     private List<@Nullable Vote> whileFull(Attempt... attempts) {
-        List<Command> commands = new ArrayList<>(List.of(new Command.ForbidGrowth()));
+        List<Command> commands = new ArrayList<>();
         for (Attempt attempt : attempts) {
             commands.add(new Command.Validate(List.of(1), attempt, true));
         }
-        GroupState state = group.state();
-        return Applier.apply(state, state.index() + 1, new Batch(state.last() + 10, 0, commands))
-                .votes()
-                .subList(1, commands.size());
+        return group.apply(group.state().last() + 10, true, commands).votes();
     }
 
     private static Write put(Key key, int bytes) {

@@ -14,7 +14,6 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.FeedStep;
 import java.util.ArrayList;
@@ -138,7 +137,7 @@ class RehearsalTest {
         }
         commands.add(validate(group.attempt(ScriptedGroup.put(BIG))));
 
-        Applier.Result result = Applier.apply(group.state(), 1, new Batch(10, 0, commands));
+        Applier.Result result = group.apply(10, false, commands);
 
         assertThat(result.votes().get(0)).isInstanceOf(Vote.Committed.class);
         assertThat(result.votes().get(9)).as("no vote yet").isNull();
@@ -156,8 +155,7 @@ class RehearsalTest {
             decisions.add(new Command.Commit(AttemptId.of(attempt), 10_000));
         }
 
-        FeedStep step = Applier.apply(group.state(), 1_000, new Batch(10_000, 0, decisions))
-                .step();
+        FeedStep step = group.apply(10_000, false, decisions).step();
 
         assertThat(step.entries().length).isBetween(FeedStep.MAX_BYTES + 1, FeedStep.MAX_BYTES + 2 * megabyte.length);
         assertThat(group.state().share(SHARE).objects().size()).isEqualTo(100);

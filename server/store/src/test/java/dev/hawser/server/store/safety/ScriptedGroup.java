@@ -11,7 +11,6 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import java.util.Arrays;
 import java.util.List;
@@ -44,18 +43,26 @@ public final class ScriptedGroup {
     }
 
     public @Nullable Vote apply(Command command) {
-        // Through the encoding, as a follower gets it.
-        ByteWriter out = Batch.header(state.last() + 10, 0, new ByteWriter());
-        command.write(out);
-        return Applier.apply(state, state.index() + 1, Batch.decode(out.toArray()))
-                .votes()
-                .get(0);
+        return apply(state.last() + 10, false, List.of(command)).votes().get(0);
+    }
+
+    /** Has a new leader decide one batch, and applies that. The result has a vote for each command. */
+    public Applier.Result apply(long stamp, boolean isFull, List<Command> commands) {
+        var decider = new Decider(state, state.term + 2);
+        Decider.Draft draft = decider.begin(stamp, 0, 0);
+        if (isFull) {
+            draft.forbidGrowth();
+        }
+        commands.forEach(draft::decide);
+        Applier.Result result = Applier.apply(state, state.index() + 1, draft.finish());
+        return new Applier.Result(decider.onApplied(result), result.step(), result.commitCount());
     }
 
     /** Applies a command that is no longer written, from its bytes. */
     public void replay(ByteWriter command) {
-        ByteWriter out = Batch.header(state.last() + 10, 0, new ByteWriter()).writeRaw(command.toArray());
-        Applier.apply(state, state.index() + 1, Batch.decode(out.toArray()));
+        ByteWriter out =
+                new ByteWriter().writeByte(1).writeVarint(state.last() + 10).writeVarint(0);
+        Applier.apply(state, state.index() + 1, out.writeRaw(command.toArray()).toArray());
     }
 
     public void restartFromCheckpoint() {

@@ -1,0 +1,35 @@
+package dev.hawser.server.shares;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.OrderedMap;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import org.jspecify.annotations.Nullable;
+
+/** A share as a commit finds it and changes it. */
+public interface ShareView {
+    byte @Nullable [] objectAt(Key key);
+
+    /** Returns the objects in the order of their keys. Unlike {@link #objectAt}, it may first have to sort some. */
+    OrderedMap<byte[]> objects();
+
+    /** Returns a copy of the objects, in which writes can be tried out. */
+    TreeEditor<byte[]> copyOfObjects();
+
+    /** Returns a key of the span that was written after the time, as far as is remembered, or null. */
+    @Nullable
+    Key writtenAfter(Span span, long time);
+
+    /** Returns the time of the key's last write or delete, or 0 if none is remembered. */
+    long lastWriteOf(Key key);
+
+    /** Returns the time of the newest forgotten delete. */
+    long horizon();
+
+    /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
+    long largestBytes();
+
+    /** Makes the change, and tells whether it did anything: deleting an absent key does not. */
+    boolean apply(Change change, long time);
+}

@@ -1,0 +1,213 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.ShareView;
+import dev.hawser.server.store.log.Growth;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A share with the writes that a leader has decided on and its log has not yet applied. Those are kept in a hash table over the applied
+ * share. A patch is merged, and the keys are sorted, only if a later attempt needs that.
+ */
+final class DecidedShare implements ShareView {
+    /** One write that is not yet applied. */
+    static final class Version {
+        private final DecidedShare share;
+        private final Change change;
+        private final long time;
+
+        /** The write of the same key before it, as long as the object must be worked out from that. */
+        private @Nullable Version earlier;
+
+        private boolean isApplied;
+        private boolean isWorkedOut;
+        private byte @Nullable [] object;
+
+        private Version(DecidedShare share, Change change, long time) {
+            this.share = share;
+            this.change = change;
+            this.time = time;
+            if (change instanceof Change.Put || change instanceof Change.Delete) {
+                setObject(change.applyTo(null));
+            }
+        }
+
+        DecidedShare share() {
+            return share;
+        }
+
+        Key key() {
+            return change.key();
+        }
+
+        private void setObject(byte @Nullable [] workedOut) {
+            object = workedOut;
+            isWorkedOut = true;
+            earlier = null;
+        }
+    }
+
+    private final GroupState applied;
+    private final int id;
+    private final Consumer<Version> onWrite;
+    private final Map<Key, Version> latest = new HashMap<>();
+    private long lastWrite;
+
+    /** No object can have grown by more than this. */
+    private long writtenBytes;
+
+    /** The keys of {@link #latest} with their times, once a range has been validated. */
+    private @Nullable TreeEditor<Boolean> sortedKeys;
+
+    /** All objects of the share, once they have been needed in order. */
+    private @Nullable TreeEditor<byte[]> sortedObjects;
+
+    DecidedShare(GroupState applied, int id, Consumer<Version> onWrite) {
+        this.applied = applied;
+        this.id = id;
+        this.onWrite = onWrite;
+    }
+
+    int id() {
+        return id;
+    }
+
+    boolean isEmpty() {
+        return latest.isEmpty();
+    }
+
+    @Override
+    public byte @Nullable [] objectAt(Key key) {
+        Version version = latest.get(key);
+        return version == null ? base().objectAt(key) : workOut(version);
+    }
+
+    private byte @Nullable [] workOut(Version newest) {
+        if (!newest.isWorkedOut) {
+            Deque<Version> unmerged = new ArrayDeque<>();
+            Version version = newest;
+            for (; version != null && !version.isApplied && !version.isWorkedOut; version = version.earlier) {
+                unmerged.push(version);
+            }
+            byte[] object = version == null || version.isApplied ? base().objectAt(newest.key()) : version.object;
+            for (Version next : unmerged) {
+                object = next.change.applyTo(object);
+            }
+            newest.setObject(object);
+        }
+        return newest.object;
+    }
+
+    @Override
+    public TreeEditor<byte[]> objects() {
+        if (sortedObjects == null) {
+            TreeEditor<byte[]> objects = base().copyOfObjects();
+            latest.values().forEach(version -> putInto(objects, version));
+            sortedObjects = objects;
+        }
+        return sortedObjects;
+    }
+
+    private void putInto(TreeEditor<byte[]> objects, Version version) {
+        byte[] object = workOut(version);
+        if (object == null) {
+            objects.remove(version.key());
+        } else {
+            objects.put(version.key(), object);
+        }
+    }
+
+    @Override
+    public TreeEditor<byte[]> copyOfObjects() {
+        return objects().freeze().edit();
+    }
+
+    @Override
+    public @Nullable Key writtenAfter(Span span, long time) {
+        Key written = lastWrite > time ? decidedAfter(span, time) : null;
+        return written != null ? written : base().writtenAfter(span, time);
+    }
+
+    private @Nullable Key decidedAfter(Span span, long time) {
+        if (span instanceof KeyRange range) {
+            return sortedKeys().firstAfter(range, time);
+        }
+        Version version = latest.get(span.from());
+        return version != null && version.time > time ? span.from() : null;
+    }
+
+    private TreeEditor<Boolean> sortedKeys() {
+        if (sortedKeys == null) {
+            var keys = new TreeEditor<Boolean>();
+            latest.forEach((key, version) -> keys.put(key, version.time, true));
+            sortedKeys = keys;
+        }
+        return sortedKeys;
+    }
+
+    @Override
+    public long lastWriteOf(Key key) {
+        Version version = latest.get(key);
+        return Math.max(version == null ? 0 : version.time, base().lastWriteOf(key));
+    }
+
+    @Override
+    public long horizon() {
+        return base().horizon();
+    }
+
+    @Override
+    public long largestBytes() {
+        return base().largestBytes() + writtenBytes;
+    }
+
+    @Override
+    public boolean apply(Change change, long time) {
+        Version earlier = latest.get(change.key());
+        if (change instanceof Change.Delete
+                && (earlier == null
+                        ? base().objectAt(change.key()) == null
+                        : earlier.change instanceof Change.Delete)) {
+            return false;
+        }
+        // Adds that commute can be made out of time order. The key then keeps the later time.
+        var version = new Version(this, change, earlier == null ? time : Math.max(time, earlier.time));
+        version.earlier = version.isWorkedOut ? null : earlier;
+        latest.put(change.key(), version);
+        lastWrite = Math.max(lastWrite, time);
+        writtenBytes += Growth.bytesOf(change);
+        if (sortedKeys != null) {
+            sortedKeys.put(change.key(), version.time, true);
+        }
+        if (sortedObjects != null) {
+            putInto(sortedObjects, version);
+        }
+        onWrite.accept(version);
+        return true;
+    }
+
+    /** Forgets a write that the applied share now has. */
+    void onApplied(Version version) {
+        version.isApplied = true;
+        version.earlier = null;
+        latest.remove(version.key(), version);
+        writtenBytes -= Growth.bytesOf(version.change);
+        // On a share that is never idle they would grow without end, and the objects would become a second copy of it.
+        sortedKeys = null;
+        sortedObjects = null;
+    }
+
+    private ShareObjects base() {
+        return applied.share(id);
+    }
+}

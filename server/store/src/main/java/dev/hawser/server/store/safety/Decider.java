@@ -1,0 +1,230 @@
+package dev.hawser.server.store.safety;
+
+import static dev.hawser.kernel.runtime.Invariants.invariant;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.Entries;
+import dev.hawser.server.store.log.FeedStep;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one term's commands, once, and encodes their effects for the log. It works on the {@link DecidedState}, so it can decide a
+ * batch while earlier ones are still being replicated.
+ *
+ * <p><b>Why that is safe.</b> It starts from a state that has all of the earlier terms. Each batch names its predecessor, and is applied
+ * only straight after that, and so on exactly the state on which it was decided. A batch's votes come out only when it has been applied.
+ * If the term ends first, nobody has heard of them.
+ *
+ * <p>The first vote on an attempt is recorded, and every later copy gets that vote again, or the decision once there is one. Only the
+ * no to a stale read needs no record, since it cannot turn into a yes.
+ */
+public final class Decider {
+    /** What an item of an attempt counts for in the size of a batch. A read takes time, though it leaves nothing in the log. */
+    private static final int BYTES_PER_ITEM = 16;
+
+    /** The votes of a batch that is not yet applied, one for each command. */
+    private static final class Votes {
+        final List<@Nullable Vote> byCommand = new ArrayList<>();
+
+        /** A {@code Deny} holds only if there is no earlier vote, so the log has the answer to each. */
+        final Map<Integer, Integer> effectByDeny = new HashMap<>();
+
+        int effectCount;
+    }
+
+    private final GroupState applied;
+    private final DecidedState decided;
+    private final int term;
+    private final long baseIndex;
+    private final Deque<Votes> unapplied = new ArrayDeque<>();
+    private final ByteWriter out = new ByteWriter();
+    private final ByteWriter entries = new ByteWriter();
+    private long batchCount;
+
+    /** Starts a term. The state must have applied all that earlier terms have committed. */
+    public Decider(GroupState applied, int term) {
+        this.applied = applied;
+        this.term = term;
+        decided = new DecidedState(applied);
+        baseIndex = applied.index;
+    }
+
+    /**
+     * Begins a batch. The one before must have been finished, and each must be proposed.
+     *
+     * @param stamp whatever it commits or prepares gets a later time
+     * @param earliestProposal the attempts that it prepares propose no lower time
+     */
+    public Draft begin(long stamp, long earliestProposal, long timeOfDayMicros) {
+        decided.last = Math.max(decided.last, stamp);
+        decided.beginBatch();
+        new Batch.Header(term, baseIndex, ++batchCount, decided.last, timeOfDayMicros).write(out);
+        var draft = new Draft(new Rules(decided, earliestProposal));
+        unapplied.add(draft.votes);
+        return draft;
+    }
+
+    /** Ends the oldest batch, and returns the vote for each of its commands: null for an attempt that waits, and for other commands. */
+    public List<@Nullable Vote> onApplied(Applier.Result result) {
+        invariant(!unapplied.isEmpty(), "a leader is given a batch that it did not propose");
+        Votes votes = unapplied.remove();
+        invariant(
+                applied.term == term && applied.batchNumber == batchCount - unapplied.size(),
+                "the batch at index %s is not the one proposed",
+                applied.index);
+        decided.onApplied();
+        votes.effectByDeny.forEach(
+                (command, effect) -> votes.byCommand.set(command, result.votes().get(effect)));
+        return votes.byCommand;
+    }
+
+    /** A batch that is being decided. */
+    public final class Draft {
+        private final Rules rules;
+        private final Commits commits = new Commits(decided, entries);
+        private final Votes votes = new Votes();
+        private long itemBytes;
+        private int fedBytes;
+        private int deletes;
+
+        private Draft(Rules rules) {
+            this.rules = rules;
+        }
+
+        /** Denies the attempts that would grow the data. */
+        public void forbidGrowth() {
+            rules.forbidGrowth();
+        }
+
+        /** Returns its size, with an allowance for the work that has left nothing in it. */
+        public long weightBytes() {
+            return Math.max(out.size(), itemBytes);
+        }
+
+        /** Loads the objects of the commands of the first few items, and returns for how many items it has done so. */
+        public <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
+            return applied.lookahead.prefetch(items, commandOf);
+        }
+
+        public void decide(Command command) {
+            if (command instanceof Command.Validate validate) {
+                votes.byCommand.add(validate(validate));
+            } else {
+                if (command instanceof Command.Deny) {
+                    votes.effectByDeny.put(votes.byCommand.size(), votes.effectCount);
+                }
+                votes.byCommand.add(null);
+                log(command);
+                foresee(command);
+            }
+            fedBytes = (int) Math.min((long) fedBytes + entries.size(), FeedStep.MAX_BYTES);
+            entries.clear();
+        }
+
+        /** Returns the batch's encoding. */
+        public byte[] finish() {
+            // Each share that the batch drops takes a time at its end.
+            decided.last += deletes;
+            decided.endBatch();
+            return out.takeArray();
+        }
+
+        private @Nullable Vote validate(Command.Validate command) {
+            Attempt attempt = command.attempt();
+            var id = AttemptId.of(attempt);
+            // This comes first, or an attempt that is sent again would be denied by its own writes.
+            Vote earlier = applied.voteOn(id);
+            if (earlier != null || decided.holdsBack(attempt)) {
+                return earlier;
+            }
+            itemBytes += (long) BYTES_PER_ITEM * attempt.itemCount();
+            Vote vote = rules.voteOn(command, fedBytes);
+            if (vote instanceof Vote.Committed committed) {
+                commit(command, committed.time());
+            } else if (vote instanceof Vote.Yes yes) {
+                decided.undecided.add(new Prepared(command.groups(), attempt, yes.proposal()));
+                decided.noteVote(id);
+                log(new Command.Prepare(command.groups(), attempt, yes.proposal()));
+            } else if (vote instanceof Vote.No no && needsRecord(command, no.denial())) {
+                decided.noteVote(id);
+                log(new Command.Deny(id, Denial.of(no.denial().reason())));
+            }
+            return vote;
+        }
+
+        private void commit(Command.Validate command, long time) {
+            Attempt attempt = command.attempt();
+            var id = AttemptId.of(attempt);
+            commits.commit(attempt, time, command.groups());
+            if (entries.size() <= FeedStep.MAX_BYTES) {
+                var made = new Entries(entries.toSlice());
+                log(new Command.Committed(id, time, attempt.heardThrough(), command.groups(), made));
+            } else {
+                // A place can move a whole list. Those changes would not fit into the log, but the writes do.
+                log(new Command.Prepare(command.groups(), attempt, time));
+                log(new Command.Commit(id, time));
+            }
+        }
+
+        /** Without a record, a late copy of the attempt could pass after its sender had moved on. Other groups may also ask for it. */
+        private boolean needsRecord(Command.Validate command, Denial denial) {
+            return command.groups().size() > 1
+                    || denial.reason() != Denial.Reason.CONFLICT
+                    || !rules.isStale(command.attempt());
+        }
+
+        /** Does to the decided state what the {@link Applier} will do, as far as any attempt could tell. */
+        private void foresee(Command command) {
+            if (commits.tryApply(command)) {
+                return;
+            }
+            if (command instanceof Command.Deny deny) {
+                decided.noteVote(deny.attempt());
+            } else if (command instanceof Command.Fence fence) {
+                decided.noteAllAttemptsOf(fence.id());
+            } else if (command instanceof Command.Adopt adopt) {
+                decided.noteAllAttemptsOf(adopt.id());
+            } else if (command instanceof Command.WideFence fence) {
+                decided.noteWideFence(fence.owner(), fence.birth());
+            } else if (command instanceof Command.Forget forget) {
+                decided.noteForgetting(forget.floor(), forget.deletesThrough());
+            } else if (command instanceof Command.Delete delete) {
+                commits.delete(delete);
+                deletes++;
+            } else if (command instanceof Command.SealShare seal) {
+                decided.noteMoving(seal.share());
+                reach(decided.last + 1);
+            } else if (command instanceof Command.TakePiece take) {
+                decided.noteMoving(take.piece().share());
+                if (take.piece().sealed()) {
+                    reach(take.piece().through());
+                }
+            }
+        }
+
+        /** A step of a move raises the time only if it takes effect. This raises it in any case, so that both states have the same. */
+        private void reach(long time) {
+            var reach = new Command.Reach(time);
+            log(reach);
+            foresee(reach);
+        }
+
+        private void log(Command effect) {
+            effect.write(out);
+            votes.effectCount++;
+        }
+    }
+}

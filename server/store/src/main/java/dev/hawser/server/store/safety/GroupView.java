@@ -1,0 +1,31 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.server.directory.ReadOnly;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.shares.IdRanges;
+import dev.hawser.server.shares.ShareView;
+import java.util.List;
+
+/**
+ * What attempts are validated against, and what commits change. It is either the {@link GroupState} that the log has made so far, or
+ * a leader's {@link DecidedState}, which is ahead of that. The same code changes both, so they cannot disagree about what a commit does.
+ */
+public abstract sealed class GroupView permits GroupState, DecidedState {
+    final Undecided undecided = new Undecided();
+    ReadOnly readOnly = ReadOnly.NEVER;
+    IdRanges deleted = IdRanges.NONE;
+    long last;
+
+    /** Returns a share's objects. A share that was never written is empty, and takes no room. */
+    abstract ShareView share(int id);
+
+    abstract ShareView shareToWrite(int id);
+
+    /** Returns the part of it that the log has made. */
+    abstract GroupState applied();
+
+    abstract void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups);
+
+    abstract void recordDenial(AttemptId attempt, Denial.Reason reason);
+}

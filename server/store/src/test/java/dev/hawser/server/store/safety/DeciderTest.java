@@ -1,0 +1,122 @@
+package dev.hawser.server.store.safety;
+
+import static dev.hawser.server.store.safety.ScriptedGroup.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.log.Batch;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.FeedStep;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a leader decides while its earlier batches are not yet applied. */
+class DeciderTest {
+    private static final Key A = Key.of("a");
+    private static final Key B = Key.of("b");
+
+    private final ScriptedGroup group = new ScriptedGroup();
+    private final GroupState state = group.state();
+    private final Decider decider = new Decider(state, 1);
+    private final Deque<byte[]> proposed = new ArrayDeque<>();
+
+    @Test
+    void aStaleLoserLeavesNothingInTheLog() {
+        Attempt loser = group.attempt(A, put(B));
+        propose(validate(group.attempt(put(A))));
+        propose(validate(loser));
+
+        assertThat(Batch.decode(proposed.getLast()).effects()).isEmpty();
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+        assertThat(applyNext()).isEqualTo(new Vote.No(new Denial(Denial.Reason.CONFLICT, ScriptedGroup.SHARE, A)));
+    }
+
+    @Test
+    void aNoThatCouldTurnIntoAYesIsLogged() {
+        Attempt guarded = group.attempt(new Guard.Presence(A, true), put(B));
+        propose(validate(guarded));
+        assertThat(applyNext()).isInstanceOf(Vote.No.class);
+        propose(validate(group.attempt(put(A))));
+        propose(validate(guarded));
+
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+        assertThat(applyNext()).isInstanceOf(Vote.No.class);
+    }
+
+    @Test
+    void anAttemptThatIsSentAgainIsNeitherDeniedByItsOwnWriteNorCommittedTwice() {
+        Command again = validate(group.attempt(A, new Change.Add(A, 1)));
+        propose(again);
+        propose(again);
+        Vote first = applyNext();
+        assertThat(applyNext()).as("no vote yet").isNull();
+        propose(again);
+
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class).isEqualTo(first);
+        assertThat(state.share(ScriptedGroup.SHARE).objectAt(A)).isEqualTo(Counter.holding(1));
+    }
+
+    @Test
+    void theAppliedStateHasNothingOfAnUncommittedBatch() {
+        Attempt attempt = group.attempt(put(A));
+        propose(validate(attempt));
+
+        assertThat(state.voteOn(AttemptId.of(attempt))).isNull();
+        assertThat(state.objectCount()).isZero();
+        assertThat(state.last()).isZero();
+    }
+
+    @Test
+    void aBatchIsAppliedOnlyStraightAfterItsPredecessor() {
+        propose(validate(group.attempt(put(A))));
+        propose(validate(group.attempt(put(B))));
+        assertThatThrownBy(() -> Applier.apply(state, 1, proposed.getLast())).hasMessageContaining("does not follow");
+
+        group.commit(group.attempt(put(A)));
+        group.restartFromCheckpoint();
+        for (byte[] deposed : proposed) {
+            assertThatThrownBy(() -> Applier.apply(group.state(), 2, deposed)).hasMessageContaining("does not follow");
+        }
+    }
+
+    @Test
+    void aCommitWhoseEntriesWouldNotFitIntoTheLogIsLoggedAsItsWrites() {
+        byte[] megabyte = Fields.of("cargo", new byte[1_000_000]);
+        int count = FeedStep.MAX_BYTES / megabyte.length + 2;
+        propose(validate(group.attempt(IntStream.range(0, count)
+                .mapToObj(key -> new Change.Put(A.plusLong(key), megabyte))
+                .toArray())));
+
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+        assertThat(state.objectCount()).isEqualTo(count);
+        assertThat(state.undecided().all()).isEmpty();
+    }
+
+    private static Command validate(Attempt attempt) {
+        return new Command.Validate(List.of(1), attempt, true);
+    }
+
+    private void propose(Command command) {
+        Decider.Draft draft = decider.begin(10, 0, 0);
+        draft.decide(command);
+        proposed.add(draft.finish());
+    }
+
+    private @Nullable Vote applyNext() {
+        return decider.onApplied(Applier.apply(state, state.index() + 1, proposed.remove()))
+                .get(0);
+    }
+}
