@@ -21,9 +21,11 @@ The random tests had missed the first because their edits run on a current view,
 - **Unknown fields.** Records from a form, put over the same key or another, in either order of put and delete. Blind puts from a lagging view. Queues, lists, references, indexes, sets, map keys, sealed types, stand-ins, and an identity that two records share. Immer's results and drafts, and Vue's proxies.
 - **Clones.** Eleven kinds of value, at eight depths, through six ways of copying and five ways of writing. Only JSON was ever refused or changed.
 - **Guards.** In TypeScript with a shape, 800 combinations of the form that the view shows, the form that is stored and the guard, flat and nested, on small objects and on ones of 20 KB: no wrong verdict. In Java, floats from the smallest to infinity, NaN, the negative zero and defaults.
+  Of 1,200 random Java transactions with guards on up to three objects, all from a lagging view, 3 passed wrongly before the fix for derived fields and none after it. Only the second run spanned two groups.
 - **Moves and inserts** onto a key that has just been filled are refused, and onto one that has just been emptied they commit.
 - **Snapshots in a body.** Fifteen ways to read one in Java and nine in TypeScript throw, also through an index or another connection.
 - **Leaving a call.** Six Java workers gave up 8,232 takes of 1,000 jobs at random moments, and four in TypeScript gave up 924 takes of 500. No job was lost or doubled.
+- **The programs in the documents of 0.3.0** run on this release, but for four. Three rebuild a record over unknown fields, and one inserts a list's id twice. Each has its upgrade step.
 - **Defaults.** A data folder has the mode 700 and its files 600. A key set's address without an audience is refused. Cookies of 60 KB and a query of 7 KB connect, and 90 KB get the status 431.
 
 ## What is as designed
@@ -35,4 +37,4 @@ The random tests had missed the first because their edits run on a current view,
 - A `take` goes on after the end of `allOf`, `applyToEither`, a minimal stage or an outer `thenCompose`, and its job then goes only to its own future. Java tells that future nothing. The guide now says so.
 - Cancelling `createAsync` or `resolveAsync` ends only the wait. Neither destroys anything, and both can be repeated.
 
-Kotlin, the last backup and repeated deletions were not tried beyond their own tests.
+A last backup under four writers stopped them with exactly the 1,757 confirmed commits stored, and a repeated deletion by id spared the new share. That backup was not restored. Kotlin, deletions without an answer, and the two clients on one object were not tried beyond their own tests.
