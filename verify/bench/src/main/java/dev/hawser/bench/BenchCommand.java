@@ -48,6 +48,7 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final int HOT_WRITERS = 400;
     private static final int MOVES_IN_FLIGHT = 1_024;
+    private static final int MAX_CLIENTS = 100;
     private static final double MIN_SCALE = 0.001;
     private static final double MAX_SCALE = 10;
 
@@ -60,8 +61,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--writers",
             paramLabel = "N",
-            description = "Writers of the hot objects (400), or for moves the transactions in flight (1024).")
+            description = "Writers of the hot objects (400), or for moves each client's transactions in flight (1024).")
     private @Nullable Integer writers;
+
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "The client processes of moves (1). Each is a JVM of its own, with all shares open.")
+    private @Nullable Integer clients;
 
     @Option(names = "--rate", paramLabel = "F", description = "Multiplies every rate of peak.")
     private double rate = 1;
@@ -131,7 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
             log.onNews("Starting a local cluster");
             local.suit(plan);
             var heaps = new WarmHeaps(plan, local.processes());
-            var settings = new PartSettings(remote.index(), seed, jvms, heaps.forDrivers(jvmOptions));
+            var settings = new PartSettings(remote.index(), seed, chosenJvms(), heaps.forDrivers(jvmOptions));
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                                 plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
@@ -153,7 +160,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (crowd.machines > 0) {
             return chair(plan, log, out);
         }
-        var settings = new PartSettings(remote.index(), seed, jvms, jvmOptions);
+        var settings = new PartSettings(remote.index(), seed, chosenJvms(), jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
         part.withBalancing(!noBalance).withStagesFrom(remote.monitors());
         if (remote.floorPort != null) {
@@ -207,6 +214,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         int chosenWriters =
                 Objects.requireNonNullElse(writers, kind == Plan.Kind.MOVES ? MOVES_IN_FLIGHT : HOT_WRITERS);
+        int chosenClients = Objects.requireNonNullElse(clients, 1);
         String run = Objects.requireNonNullElse(
                 remote.run, Long.toHexString(ThreadLocalRandom.current().nextLong()));
         boolean isLocal = remote.addresses == null;
@@ -214,6 +222,9 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 chosenWriters > 0 && rate > 0 && !duration.isZero(),
                 "--writers, --rate and --duration must be above 0");
+        require(clients == null || kind == Plan.Kind.MOVES, "--clients is for moves. Give other workloads --writers");
+        require(chosenClients >= 1 && chosenClients <= MAX_CLIENTS, "--clients must be from 1 to " + MAX_CLIENTS);
+        require(clients == null || jvms == 0, "--clients gives each process a JVM of its own, so leave out --jvms");
         require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
         require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
         require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
@@ -241,11 +252,15 @@ public final class BenchCommand implements Callable<Integer> {
                 (int) warmup.toSeconds(),
                 (int) duration.toSeconds(),
                 fault,
-                remote.parts());
+                remote.parts()).withClients(chosenClients);
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");
         return plan;
+    }
+
+    private int chosenJvms() {
+        return Objects.requireNonNullElse(clients, jvms);
     }
 
     private void require(boolean condition, String advice) {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -66,6 +67,30 @@ class BenchCommandTest {
         assertThat(status).as(printed.toString()).isZero();
         assertThat(report().get("commitsPerSecond").asDouble()).isPositive();
         assertThat(report().get("comparedCopies").asInt()).isPositive();
+    }
+
+    @Test
+    void eachClientOfMovesHasAJvmAndAllShares() throws IOException {
+        int status = bench(
+                "moves --clients 2" + TINY + " --connect " + cluster.addresses() + " --json " + folder.resolve("json"));
+
+        assertThat(status).as(printed.toString()).isZero();
+        assertThat(report().get("processes").asInt()).isEqualTo(2);
+        assertThat(report().get("driverJvms").asInt()).isEqualTo(2);
+        assertThat(report().get("comparedCopies").asInt()).isEqualTo(2 * 2);
+        assertThat(report().get("visibleSamples").asInt()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "moves --clients 0, --clients must be from 1 to 100",
+        "moves --clients 101, --clients must be from 1 to 100",
+        "moves --clients 4 --jvms 2, leave out --jvms",
+        "storm --clients 4, --clients is for moves"
+    })
+    void aBadNumberOfClientsIsExplained(String arguments, String advice) {
+        assertThat(bench(arguments)).isEqualTo(CommandLine.ExitCode.USAGE);
+        assertThat(printed.toString()).contains(advice);
     }
 
     @Test

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * What all parts of a run must agree on.
  *
  * @param run names the run, and tells it from others on the same cluster
- * @param writers how many processes write the hot objects, or for {@code moves} the transactions in flight
+ * @param writers how many processes write the hot objects, or for {@code moves} each one's transactions in flight
  * @param rate multiplies every open-loop rate
  * @param afterSeconds how long the load goes on after the measured time, for faults that are caused from outside
+ * @param clients how many processes {@code moves} has
  */
 public record Plan(
         String run,
@@ -33,7 +34,8 @@ public record Plan(
         int durationSeconds,
         @Nullable Fault fault,
         int parts,
-        int afterSeconds) {
+        int afterSeconds,
+        int clients) {
     private static final int ONE_PAUSED_CONSOLE_IN = 20;
 
     /** Makes the plan of a run whose load ends with the measured time. */
@@ -47,7 +49,7 @@ public record Plan(
             int durationSeconds,
             @Nullable Fault fault,
             int parts) {
-        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0);
+        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0, 1);
     }
 
     /** The reference workloads. */
@@ -98,21 +100,25 @@ public record Plan(
 
     /** Returns the plan of a run that was ended early. */
     public Plan lasting(int seconds) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds);
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients);
     }
 
     public Plan followedBy(int seconds) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds);
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds, clients);
     }
 
     public Plan inParts(int count) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds);
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds, clients);
+    }
+
+    public Plan withClients(int count) {
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, count);
     }
 
     public Workload workload() {
         return switch (kind) {
             case PEAK -> new Peak(scale, writers);
-            case MOVES -> new Moves(scale, writers);
+            case MOVES -> new Moves(scale, clients, writers);
             case STORM -> new Storm(run, writers);
             case SCHEDULE -> new Schedule(run, writers);
         };

@@ -8,9 +8,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The MOVE workload of {@code peers/}: one process with every share open, and a number of moves in flight. A container's
- * record stays in its home share. Of each share's 500 containers, 350 move inside it, and the others alternate between it
- * and any other share. So 30% of moves touch two shares, and no share fills up.
+ * The MOVE workload of {@code peers/}: each process has every share open, and a number of moves in flight. All draw
+ * from the same containers, so their moves can collide. A container's record stays in its home share. Of each share's 500
+ * containers, 350 move inside it, and the others alternate between it and any other share. So 30% of moves touch two
+ * shares, and no share fills up.
  */
 public final class Moves implements Workload {
     private static final int FULL_SHARES = 400;
@@ -22,11 +23,13 @@ public final class Moves implements Workload {
     private static final double ZIPF_EXPONENT = 0.9;
 
     private final int shares;
+    private final int processes;
     private final int inFlight;
     private final double[] cumulativeWeights;
 
-    public Moves(double scale, int inFlight) {
+    public Moves(double scale, int processes, int inFlight) {
         this.shares = Math.max(2, (int) Math.round(FULL_SHARES * scale));
+        this.processes = processes;
         this.inFlight = inFlight;
         this.cumulativeWeights = new double[shares];
         double sum = 0;
@@ -64,7 +67,7 @@ public final class Moves implements Workload {
 
     @Override
     public int processes() {
-        return 1;
+        return processes;
     }
 
     @Override

@@ -106,7 +106,7 @@ class ReportTest {
             calls.unfinished.set(second >= 20 ? 3 : 0);
         }
         measurements.staleViews.putAll(Map.of(10, 5L, 29, 1L));
-        var plan = new Plan("test", Plan.Kind.PEAK, 1, 2, 1, 0, 10, null, 1, 20);
+        var plan = new Plan("test", Plan.Kind.PEAK, 1, 2, 1, 0, 10, null, 1).followedBy(20);
         List<Event> events = Event.parse(List.of("1010.5 the leader loses power", "1020.2 partition"));
 
         JsonNode rows = new Report(new PartResult(plan, 0, 1, measurements), events)

@@ -16,7 +16,7 @@ class PartResultTest {
     private static final int ITS_SHARE = 4;
     private static final int ANOTHER_SHARE = 5;
 
-    private final Plan plan = new Plan("test", Plan.Kind.PEAK, 1, 400, 1, 0, 10, null, 3, 600);
+    private final Plan plan = new Plan("test", Plan.Kind.PEAK, 1, 400, 1, 0, 10, null, 3).followedBy(600);
 
     @Test
     void whatALostProcessMayHaveWrittenIsLeftUnchecked() {
