@@ -1,6 +1,6 @@
 # The performance of version 0.2.0
 
-This was that version's page of figures, kept because other entries refer to it. [The present page](../docs/performance.md) has those of the present code.
+This was that version's page of figures, kept because other entries refer to it. [The present page](../docs/performance.md) has those of the present code. Its comparisons with PostgreSQL used [a weak set-up](peers.md).
 
 [benchmarks.md](../docs/benchmarks.md) defines the workloads and how they are measured.
 
@@ -192,7 +192,7 @@ Servers and clients shared 16 cores, and the others were idle. Each run measured
 | Ignite, 128 clients | 2,494 | 48 | 130 |
 
 That is 4.9 to 5.3 times PostgreSQL, or up to 6.0 with 2,048 in flight, and twice `v0.1.0`. etcd's run failed at its start on both machines, most likely as they lacked `etcd-server`; it made 2,061 a second
-[on a busier one](../verify/peers/README.md).
+[on a busier one](peers.md#the-first-results).
 
 The loop is closed, and each wave of commits passes through the client's loop, a gateway and a leader in turn ([the profiles](cost-of-a-commit.md)). The busiest share has only 250 empty slots, so more than 2,048 in flight
 [gains nothing](conflicts-within-a-process.md#lobbies). The target of 190,000 a second needs a latency under 11 ms with no thread over about 5 µs a commit. The client's loop and the lane

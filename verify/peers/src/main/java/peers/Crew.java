@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** The threads of the driver, which work until they are told to stop. */
 final class Crew {
-    static final int RAMP_SECONDS = 3;
+    static final int RAMP_SECONDS = Integer.getInteger("ramp", 3);
     static final int MEASURED_SECONDS = Integer.getInteger("seconds", 15);
     private static final ExecutorService POOL = Executors.newCachedThreadPool();
 

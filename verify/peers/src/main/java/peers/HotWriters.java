@@ -30,7 +30,7 @@ final class HotWriters {
 
     String run(int seconds) throws Exception {
         List<Peer.Session> sessions = Crew.sessions(peer, WRITERS, mode.equals("lock"));
-        int counterBefore = readCounter();
+        int counterBefore = readCounter(peer);
         long startNanos = System.nanoTime();
         crew.start(WRITERS, writer -> {
             try (Peer.Session session = sessions.get(writer)) {
@@ -40,7 +40,7 @@ final class HotWriters {
         TimeUnit.SECONDS.sleep(seconds);
         crew.stop();
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-        return report(elapsedSeconds, readCounter() - counterBefore);
+        return report(elapsedSeconds, readCounter(peer) - counterBefore);
     }
 
     private void increment(Peer.Session session, int writer) throws Exception {
@@ -68,7 +68,6 @@ final class HotWriters {
     private String report(double elapsedSeconds, int counted) {
         Arrays.sort(commits);
         double total = Arrays.stream(commits).sum();
-        double squares = Arrays.stream(commits).map(count -> count * count).sum();
         return String.format(
                 "commits/s=%.0f attempts/commit=%.1f %s longestWaitMs=%d perWriter=%d/%d/%d starved=%d"
                         + " jain=%.3f counterOk=%b elapsedS=%.1f",
@@ -80,12 +79,23 @@ final class HotWriters {
                 commits[WRITERS / 2],
                 commits[WRITERS - 1],
                 Arrays.stream(commits).filter(count -> count == 0).count(),
-                total * total / (WRITERS * squares),
+                jain(commits),
                 counted == total,
                 elapsedSeconds);
     }
 
-    private int readCounter() throws Exception {
+    /** Returns Jain's index, which is 1 if all counts are equal. */
+    static double jain(long[] counts) {
+        double total = Arrays.stream(counts).sum();
+        return total
+                * total
+                / (counts.length
+                        * Arrays.stream(counts)
+                                .mapToDouble(count -> (double) count * count)
+                                .sum());
+    }
+
+    static int readCounter(Peer peer) throws Exception {
         int[] counter = new int[1];
         try (Peer.Session session = peer.session(false)) {
             session.update(new int[] {Yard.HOT_KEY}, v -> {

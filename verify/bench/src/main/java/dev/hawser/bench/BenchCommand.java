@@ -244,15 +244,16 @@ public final class BenchCommand implements Callable<Integer> {
                 kind == Plan.Kind.PEAK || fault != Plan.Fault.LOSE_GROUP,
                 "--fault lose-group needs the shares of peak");
         var plan = new Plan(
-                run,
-                kind,
-                scale,
-                chosenWriters,
-                rate,
-                (int) warmup.toSeconds(),
-                (int) duration.toSeconds(),
-                fault,
-                remote.parts()).withClients(chosenClients);
+                        run,
+                        kind,
+                        scale,
+                        chosenWriters,
+                        rate,
+                        (int) warmup.toSeconds(),
+                        (int) duration.toSeconds(),
+                        fault,
+                        remote.parts())
+                .withClients(chosenClients);
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");

@@ -104,15 +104,18 @@ public record Plan(
     }
 
     public Plan followedBy(int seconds) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds, clients);
+        return new Plan(
+                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds, clients);
     }
 
     public Plan inParts(int count) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds, clients);
+        return new Plan(
+                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds, clients);
     }
 
     public Plan withClients(int count) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, count);
+        return new Plan(
+                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, count);
     }
 
     public Workload workload() {
