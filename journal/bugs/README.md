@@ -8,7 +8,9 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
 | [A clone turns typed values into records](a-clone-changes-types.md) | none | lost data | fixed |
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
+| [A constructor that rebuilds a nested record strips its unknown fields](a-constructor-changes-a-nested-identity.md) | none | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
+| [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
 | [A force of the directory is forgotten if all its replicas restart](a-force-is-forgotten-in-a-restart.md) | none | lost data | fixed |
@@ -30,6 +32,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
+| [Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes](a-rebuilt-box-gives-way-in-typescript.md) | none | lost data | open |
 | [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
 | [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
@@ -45,13 +48,16 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
+| [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
+| [A record that is removed unread loses a field that it has just gained](an-unread-original-gains-a-field.md) | none | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
 | [A deposed leader ends a move, and a server that still votes is removed](deposed-leader-ends-a-move.md) | H3 | lost data | fixed |
 | [An error at the end of a frame leaves a hole in the copy](error-in-a-frame-leaves-a-hole.md) | C2 | lost data | fixed |
 | [A `YearMonth` after the year 9999 is stored, and can never be read](far-month-cannot-be-read.md) | C18 | lost data | fixed |
 | [Old or empty disks of former voters revive a group as it once was](former-voters-revive-a-group.md) | R3 P2 K24 | lost data | fixed |
+| [Four gaps in TypeScript's checks of values](four-gaps-in-typescripts-checks.md) | none | lost data | fixed |
 | [Half a surrogate pair is changed in silence, in TypeScript](half-a-surrogate-pair-in-typescript.md) | T13 | lost data | fixed |
 | [Half a surrogate pair is changed in silence, and merges names](half-a-surrogate-pair.md) | C11 T13 | lost data | fixed |
 | [An old Java program gives one value to all the keys of a nested map that it reads as equal](keys-that-are-read-as-one-share-a-value.md) | none | lost data | fixed |
@@ -78,6 +84,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
+| [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
 | [A Java live query keeps its last result while it has none](a-java-live-query-keeps-a-stale-result.md) | none | wrong answer | fixed |
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
@@ -273,6 +280,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
+| [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | none | broken promise | open |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [The steps for adding a server do not wait for it to join](waiting-for-a-server-that-has-not-joined.md) | none | broken promise | fixed |

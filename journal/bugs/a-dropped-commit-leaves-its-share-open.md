@@ -1,6 +1,6 @@
 # A recovery drops a confirmed commit from a share that it calls sound
 
-Reports: a review, and a story. Harm: loss. State: fixed.
+Reports: a review, and a story. Harm: lost data. State: fixed.
 
 **Found by** reading which shares a recovery closes. Three power cuts on real processes missed the moment, and so did the random recoveries.
 

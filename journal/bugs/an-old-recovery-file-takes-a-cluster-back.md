@@ -1,6 +1,6 @@
 # An old file of a recovery takes a cluster back
 
-Reports: a trial on real processes. Harm: loss. State: fixed.
+Reports: a trial on real processes. Harm: lost data. State: fixed.
 
 **Found by** fumbling the steps of a later recovery beside the files of an earlier one.
 
