@@ -58,6 +58,8 @@ record ReportText(Rebuild rebuild) {
             state = "(the directory) may lack the latest shares, moves, deletions and operators' commands";
         } else if (group.source() == 0) {
             state = "has no log left";
+        } else if (group.completeThrough() == 0) {
+            state = "goes on from server %d's log. It may lack commits of any time".formatted(group.source());
         } else {
             state =
                     "goes on from server %d's log. It may lack any commit after cluster time %d, which is %.1f s before the last that these folders know"

@@ -153,7 +153,7 @@ final class StatusDigest {
     }
 
     private List<String> problems() {
-        List<String> problems = new ArrayList<>(problemsWithTime());
+        List<String> problems = new ArrayList<>();
         Set<Integer> forked = new HashSet<>();
         replies.forEach((server, reply) -> {
             String fork = reply.report().fork();
@@ -167,6 +167,8 @@ final class StatusDigest {
                 .filter(group -> group.leader() != 0 || Collections.disjoint(group.entry.holders(), forked))
                 .filter(group -> !group.awaitsOnlyWitnesses())
                 .forEach(group -> group.trouble().ifPresent(problems::add));
+        // Commands that wait show only the first problem, and a stopped group is often the cause of this one.
+        problems.addAll(problemsWithTime());
         groups.stream()
                 .flatMap(group -> group.leadersReport().stream())
                 .flatMap(report -> report.lostShares().stream())

@@ -22,7 +22,7 @@ public record Losses(
      * A group whose best log may be short.
      *
      * @param source the server that had that log, or 0 if none had any
-     * @param completeThrough a data group has all its commits up to this cluster time
+     * @param completeThrough a data group has all its commits up to this cluster time, which is 0 if it may have gone on after its loss
      */
     public record Group(int number, int source, long completeThrough, List<String> reasons) {}
 

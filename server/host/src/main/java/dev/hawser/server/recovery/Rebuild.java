@@ -179,8 +179,14 @@ public final class Rebuild {
                 for (Progress seen : witness.memory().commits()) {
                     if (seen.bookmark().group() == number && group.hasLost(seen)) {
                         doubt(number, List.of("Server %d has seen it commit more.".formatted(witness.server())));
+                        if (!group.endsInEraOf(seen)) {
+                            group.distrustTimes();
+                        }
                     }
                 }
+            }
+            if (doubts.containsKey(number) && replicas.mayHaveGoneOn()) {
+                group.distrustTimes();
             }
         }
     }

@@ -77,6 +77,11 @@ public record SealedFolder(
         return label.server();
     }
 
+    /** A group forks only if most of its volumes were rolled back, and with them all the other groups there. */
+    boolean hasForkedGroup() {
+        return logs.stream().anyMatch(SealedLog::forked);
+    }
+
     private byte[] manifest() {
         var out = new ByteWriter()
                 .writeLong(label.cluster())

@@ -84,6 +84,9 @@ final class Survivors {
                     .formatted(sound, voters.size(), sound == 1 ? "is" : "are"));
             doubts.addAll(flaws);
         }
+        if (replicas.stream().anyMatch(replica -> replica.log.forked())) {
+            doubts.add("It has gone on from old disks, without commits that a server or a client has seen.");
+        }
         if (last().isBefore(entry.floor())) {
             doubts.add("The directory knows of later entries than any sealed folder has.");
         }
@@ -92,6 +95,11 @@ final class Survivors {
                 .forEach(replica -> doubts.add(
                         "Server %d knows of entries that the best log lacks.".formatted(replica.folder.server())));
         return doubts;
+    }
+
+    /** Tells whether the best log may lack entries in its middle, as the group has served from old disks. */
+    boolean mayHaveGoneOn() {
+        return replicas.stream().anyMatch(replica -> replica.folder.hasForkedGroup());
     }
 
     private boolean holds(Position entry) {
@@ -112,7 +120,9 @@ final class Survivors {
 
     private String flawOf(Replica replica) {
         SealedFolder folder = replica.folder;
-        if (!replica.log.flaw().isEmpty()) {
+        if (folder.hasForkedGroup()) {
+            return "Its disk may have been rolled back, as a group on it has lost commits";
+        } else if (!replica.log.flaw().isEmpty()) {
             return replica.log.flaw();
         } else if (isHeard(
                 folder,

@@ -78,6 +78,7 @@ public final class LogExport {
         return new SealedLog(
                 group,
                 flaw,
+                wal.isForked(group),
                 end.last(),
                 end.members().voters(),
                 end.admissions(),

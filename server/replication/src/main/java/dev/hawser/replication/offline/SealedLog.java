@@ -12,6 +12,7 @@ import java.util.List;
  * What a sealed folder has of one group, and where that is in its {@link Archive}.
  *
  * @param flaw why it may lack entries that it has acknowledged, or empty if it is sound
+ * @param forked whether the group was stopped because it had gone on without commits that it had confirmed
  * @param last the end of what can be replayed, whether or not that was committed
  * @param voters as of that end, or none while they are the founders
  * @param committed an entry that the replica knew to be committed, though it may have lost it
@@ -20,6 +21,7 @@ import java.util.List;
 public record SealedLog(
         int group,
         String flaw,
+        boolean forked,
         Position last,
         List<Integer> voters,
         Admissions admissions,
@@ -54,7 +56,7 @@ public record SealedLog(
     }
 
     public void write(ByteWriter out) {
-        last.write(out.writeVarint(group).writeString(flaw));
+        last.write(out.writeVarint(group).writeString(flaw).writeBoolean(forked));
         admissions.write(out.writeInts(voters));
         terms.write(out);
         committed.write(out);
@@ -66,6 +68,7 @@ public record SealedLog(
         return new SealedLog(
                 in.readInt(),
                 in.readString(),
+                in.readBoolean(),
                 Position.read(in),
                 in.readList(ByteReader::readInt),
                 Admissions.read(in),

@@ -84,7 +84,7 @@ final class Context {
 
         startedEmpty = false;
         startOver();
-        log.markIncomplete(() -> {});
+        log.markForked();
     }
 
     /** Tells whether a message is from a run that these admissions have replaced, and if so lets that run know. */

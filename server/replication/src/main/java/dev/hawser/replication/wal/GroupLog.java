@@ -210,6 +210,11 @@ public final class GroupLog {
         wal.setIncomplete(group, true, whenSynced);
     }
 
+    /** Notes likewise that the group has gone on without commits that it had confirmed. */
+    public void markForked() {
+        wal.markForked(group);
+    }
+
     /** Removes that note once the changes so far are durable, and then runs the task on the log's loop. */
     public void markComplete(Runnable whenSynced) {
         flush();

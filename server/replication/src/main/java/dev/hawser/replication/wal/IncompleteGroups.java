@@ -3,6 +3,7 @@ package dev.hawser.replication.wal;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -39,12 +40,29 @@ final class IncompleteGroups {
         groups.addAll(added);
     }
 
+    /** Adds a group, with a second note which tells a recovery that its log has gone on after the loss. */
+    void addForked(Disk disk, int group) throws IOException {
+        disk.open(forkName(group)).close();
+        addAll(disk, List.of(group));
+    }
+
+    static boolean isForked(Disk disk, int group) throws IOException {
+        return disk.list().contains(forkName(group));
+    }
+
     void remove(Disk disk, int group) throws IOException {
         if (groups.contains(group)) {
+            if (isForked(disk, group)) {
+                disk.delete(forkName(group));
+            }
             disk.delete(name(group));
             disk.syncFolder();
             groups.remove(group);
         }
+    }
+
+    private static String forkName(int group) {
+        return "group-" + group + ".forked";
     }
 
     private static String name(int group) {

@@ -113,6 +113,11 @@ public final class Recovery {
         return incomplete.contains(group);
     }
 
+    /** Tells whether the group was stopped because it had gone on without commits that it had confirmed. */
+    public boolean isForked(int group) throws IOException {
+        return IncompleteGroups.isForked(disk, group);
+    }
+
     /** Tells whether all groups have been marked as incomplete. */
     public boolean foundLoss() {
         return damaged || doubted;

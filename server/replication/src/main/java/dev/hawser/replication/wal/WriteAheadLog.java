@@ -107,6 +107,10 @@ public final class WriteAheadLog {
                 }));
     }
 
+    void markForked(int group) {
+        submit(null, () -> guarded.attempt(disk -> incomplete.addForked(disk, group)));
+    }
+
     /** Notes that every group in the log is incomplete, which holds at once, and runs the task once that is durable. */
     public void markAllIncomplete(Runnable whenSynced) {
         markingAll = true;

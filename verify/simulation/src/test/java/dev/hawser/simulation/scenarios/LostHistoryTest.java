@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Volumes are rolled back, which no store notices. Whoever has seen a lost commit stops its group, and builds nothing on it. */
 class LostHistoryTest {
@@ -220,6 +221,24 @@ class LostHistoryTest {
         old.process().resume();
 
         assertBuildsOnlyOnWhatSurvived(old);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-moved-share-outlives-its-stopped-group.md",
+            withExceptions = AssertionError.class)
+    void aShareThatHasMovedSinceStopsWithItsFormerGroup() {
+        SimulatedClient old = connectWithABox();
+        rollBackAll(() -> {
+            move(old, "A-2");
+            old.process().pause(Micros.ofSeconds(600));
+        });
+        moveYardToTheOtherGroup(cluster.stores().get(1));
+
+        old.process().resume();
+        passSeconds(15);
+
+        assertThat(entries(old)).containsOnlyKeys("A-2");
     }
 
     @Test

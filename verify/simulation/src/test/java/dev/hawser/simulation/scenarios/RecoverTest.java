@@ -135,6 +135,57 @@ class RecoverTest {
         assertThat(reasons(recover(story, 1, 2))).contains("Server 2: Its disk was rolled back");
     }
 
+    /** The only witness has seen one group, and comes when both have logged later times than those that they lack. */
+    @Test
+    void groupsThatHaveGoneOnFromOldVolumesAreAllNamedWithNoTimeThatHidesTheLoss() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient witness = story.connect(story.shares.get(0));
+        SimulatedClient other = story.connect(story.shares.get(1));
+        story.passMillis(1_100);
+        Runnable rollBack = snapshotAll(story);
+        Job lost = story.append(witness, story.newLists(story.shares.subList(0, 1)));
+        story.append(other, story.newLists(story.shares.subList(1, 2)));
+        other.process().kill();
+        witness.process().pause(Micros.ofSeconds(15));
+        rollBack.run();
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.passMillis(25_000);
+        witness.process().kill();
+
+        Losses losses = recover(story, 1, 2, 3).losses();
+
+        assertThat(losses.shares()).extracting(ShareEntry::name).containsExactlyElementsOf(story.shares);
+        assertThat(losses.groups()).allMatch(group -> group.completeThrough() < lost.time());
+    }
+
+    @Test
+    void soIsAShareThatHasMovedToASoundGroupSince() {
+        var story = new Scenario(1, 2, 2);
+        String share = story.shares.get(0);
+        SimulatedClient witness = story.connect(share);
+        story.passMillis(1_100);
+        Runnable rollBack = snapshotAll(story);
+        story.append(witness, story.newLists(List.of(share)));
+        witness.process().pause(Micros.ofSeconds(20));
+        rollBack.run();
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+        story.await(story.cluster
+                .newOperatorsTool()
+                .hawser()
+                .adminAsync("move", "{\"share\": \"%s\", \"group\": 2}".formatted(share)));
+        story.passMillis(30_000);
+        witness.process().kill();
+
+        Losses losses = recover(story, 1, 2).losses();
+
+        assertThat(losses.groupNumbers()).doesNotContain(2);
+        assertThat(losses.shares())
+                .singleElement()
+                .returns(share, ShareEntry::name)
+                .returns(2, ShareEntry::group);
+    }
+
     @Test
     void aCopiedFolderMakesNoMajorityThoughItsLogIsUsed() {
         var story = new Scenario(3, 3, 1);
@@ -269,16 +320,14 @@ class RecoverTest {
         List<ListId> lists = story.newLists(story.shares);
         story.append(client, lists);
         story.passMillis(1_100);
-        List<SimulatedDisk> snapshots = story.cluster.servers().stream()
-                .map(server -> server.disk().copy())
-                .toList();
+        Runnable rollBack = snapshotAll(story);
         long oldId = story.gateway().catalog().cluster();
         recover(story, 1, 2);
         story.cluster.awaitReady();
         story.passMillis(2_000);
         story.append(client, lists);
 
-        story.cluster.servers().forEach(server -> server.swapDisk(snapshots.get(server.id() - 1)));
+        rollBack.run();
         story.cluster.goOnAs(oldId, story.cluster.servers(), 0);
 
         story.cluster.await(
@@ -297,6 +346,14 @@ class RecoverTest {
         story.passMillis(10_000);
 
         assertThat(story.cluster.stores()).allMatch(store -> store.catalog().cluster() != 0 && !store.isReady());
+    }
+
+    /** Running the result stops all servers, and puts their disks back to now. */
+    private static Runnable snapshotAll(Scenario story) {
+        List<SimulatedDisk> snapshots = story.cluster.servers().stream()
+                .map(server -> server.disk().copy())
+                .toList();
+        return () -> story.cluster.servers().forEach(server -> server.swapDisk(snapshots.get(server.id() - 1)));
     }
 
     /** Seals these servers' folders, gives all others empty disks, and starts the new cluster. */

@@ -14,6 +14,7 @@ public final class OfflineGroup implements SealedLog.Player {
     final GroupState state;
     private final long committedIndex;
     private long completeThrough = -1;
+    private boolean mayHaveGoneOn;
 
     /** Takes the index up to which the log that will be replayed is known to be committed. */
     public OfflineGroup(int number, long bornAfter, long committedIndex) {
@@ -41,6 +42,22 @@ public final class OfflineGroup implements SealedLog.Player {
      */
     public long completeThrough() {
         return completeThrough >= 0 ? completeThrough : state.settled();
+    }
+
+    /** Notes that it may have gone on after a loss, so that no time in its log says what it has. */
+    public void distrustTimes() {
+        completeThrough = 0;
+        mayHaveGoneOn = true;
+    }
+
+    /** Tells whether a share that has left it may have done so after a loss. */
+    boolean mayHaveGoneOn() {
+        return mayHaveGoneOn;
+    }
+
+    /** Tells whether its last leader is the one that was seen, so that it has logged nothing since that history. */
+    public boolean endsInEraOf(Progress seen) {
+        return state.eras().at(state.index) == seen.bookmark().era();
     }
 
     /** Returns the highest time that it has given out, proposed or learned. */

@@ -114,6 +114,9 @@ public final class OfflineShares {
         for (OfflineGroup group : concerned) {
             Moves.Place place = group.state.moves.placeOf(id);
             highestMove = Math.max(highestMove, place.move());
+            if (group.mayHaveGoneOn()) {
+                possibleHolders.add(group.number);
+            }
             if (place.move() > best.moves
                     && place.otherGroup() != 0
                     && (place.stage() == Moves.Stage.GONE || best.kind == Kind.PASS)) {
