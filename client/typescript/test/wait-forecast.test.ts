@@ -39,3 +39,17 @@ test('callers that try again at once are refused nothing from the first brief pa
   expect(lastRefusalMs).toBeGreaterThan(10_000);
   expect(lastRefusalMs).toBeLessThan(13_500);
 });
+
+test('one slight dip does not end an overload, but a second does', () => {
+  vi.useFakeTimers({ toFake: ['performance'] });
+  const forecast = new WaitForecast(0);
+  const predictAfter = (inHand: number): number => {
+    vi.advanceTimersByTime(500);
+    forecast.advance(inHand);
+    return forecast.predictedWaitMs(inHand, 0.001);
+  };
+  [10, 20, 30, 40].forEach(predictAfter);
+
+  expect(predictAfter(39)).toBeGreaterThan(0);
+  expect(predictAfter(38)).toBe(0);
+});

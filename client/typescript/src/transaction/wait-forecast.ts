@@ -5,6 +5,8 @@ const PERIODS = 13;
 const PERIOD_MS = TUNING.slowSpellMs / PERIODS;
 /** A burst can span two periods. */
 const PERIODS_OF_A_TREND = 3;
+/** So many fewer calls in hand may be chance, if the period before brought twice as many more. */
+const SLIGHT_DIP = 4;
 
 /**
  * The one rule by which a queue refuses work: **a call is refused if its predicted wait passes its deadline.** The Java client and
@@ -20,6 +22,7 @@ export class WaitForecast {
   #mostServed = 0;
   #period: { startMs: number; inHand: number; served: number; refused: number };
   #growing = { periods: 0, served: 0, growth: 0 };
+  #lastGrowth = 0;
   /** This takes in the present period, as far as it had got at the last advance. */
   #sinceGrowing = { ms: 0, served: 0, growth: 0, inHand: 0 };
 
@@ -45,8 +48,8 @@ export class WaitForecast {
     const periods = Math.floor((nowMs - this.#period.startMs) / PERIOD_MS);
     if (periods > 0) this.#endPeriods(periods, inHand);
     if (this.#pausesBriefly && nowMs - this.#period.startMs < PERIOD_MS / 4) {
-      // Those who have just been refused are coming back in, which is no growth.
-      this.#period = { ...this.#period, inHand, refused: 0 };
+      // Those who have just been refused are coming back in, which is no growth. One look may miss some of them.
+      this.#period = { ...this.#period, inHand: Math.max(this.#period.inHand, inHand), refused: 0 };
     }
     this.#sinceGrowing = {
       ms: this.#growing.periods * PERIOD_MS + nowMs - this.#period.startMs,
@@ -137,12 +140,14 @@ export class WaitForecast {
     this.#servedInPeriods = [...this.#servedInPeriods, ...ended].slice(-PERIODS);
     this.#mostServed = Math.max(...this.#servedInPeriods);
     const growth = this.#growthTo(inHand);
+    const hasShrunk = -growth > Math.min(SLIGHT_DIP, Math.max(0, this.#lastGrowth / 2));
+    this.#lastGrowth = growth;
     if (growth > 0) {
       // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
       this.#growing.periods++;
       this.#growing.served += served;
       this.#growing.growth += growth;
-    } else if (growth < 0 || inHand === 0 || this.#pausesRefusals) {
+    } else if (hasShrunk || inHand === 0 || this.#pausesRefusals) {
       this.#growing = { periods: 0, served: 0, growth: 0 };
     }
     this.#period = { startMs: startMs + periods * PERIOD_MS, inHand, served: 0, refused: 0 };

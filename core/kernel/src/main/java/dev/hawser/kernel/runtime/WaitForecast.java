@@ -27,6 +27,9 @@ public final class WaitForecast {
     /** Each pause gives a true overload a queue. Where that has to be served, pauses cannot come much sooner. */
     private static final int PERIODS_BETWEEN_DEAR_PAUSES = 4 * PERIODS;
 
+    /** So many fewer calls in hand may be chance, if the period before brought twice as many more. */
+    private static final int SLIGHT_DIP = 4;
+
     private final int periodsBetweenPauses;
     private final long periodMicros;
     private final double[] servedInPeriods = new double[PERIODS];
@@ -37,6 +40,7 @@ public final class WaitForecast {
     private int inHandAtStart;
     private int served;
     private int refused;
+    private int lastGrown;
 
     private long growingPeriods;
     private long servedInGrowingPeriods;
@@ -81,7 +85,8 @@ public final class WaitForecast {
         }
         if (pausesBriefly() && nowMicros - periodStartMicros < periodMicros / 4) {
             // Those who have just been refused are coming back in, which is no growth.
-            inHandAtStart = inHand;
+            // Any one look may miss a caller that is between two calls, so the highest counts.
+            inHandAtStart = Math.max(inHandAtStart, inHand);
             refused = 0;
         }
         growingMicros = growingPeriods * periodMicros + nowMicros - periodStartMicros;
@@ -100,13 +105,15 @@ public final class WaitForecast {
             mostServed = Math.max(mostServed, inPeriod);
         }
         int grown = inHand - inHandAtStart + refused;
-        // Where calls are few, many a period of an overload brings no change, and that says nothing either way.
+        // Where calls are few, an overload has periods with no change or a slight dip, which say nothing either way.
+        boolean hasShrunk = -grown > Math.min(SLIGHT_DIP, Math.max(0, lastGrown / 2));
+        lastGrown = grown;
         if (grown > 0) {
             // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
             growingPeriods++;
             servedInGrowingPeriods += served;
             growthInGrowingPeriods += grown;
-        } else if (grown < 0 || inHand == 0 || pausesRefusals()) {
+        } else if (hasShrunk || inHand == 0 || pausesRefusals()) {
             growingPeriods = 0;
             servedInGrowingPeriods = 0;
             growthInGrowingPeriods = 0;

@@ -2,6 +2,7 @@ package dev.hawser.kernel.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,29 @@ class WaitForecastTest {
     }
 
     @Test
+    void oneSlightDipDoesNotEndAnOverloadButASecondDoes() {
+        IntStream.of(10, 20, 30, 40, 39).forEach(this::endPeriodWith);
+        assertThat(forecast.predictedWaitMicros(39, 0)).isPositive();
+
+        endPeriodWith(38);
+        assertThat(forecast.predictedWaitMicros(38, 0)).isZero();
+    }
+
+    @Test
+    void aCallerThatIsBetweenTwoCallsDuringABriefPauseIsNoGrowth() {
+        for (int period = 0; period < 26; period++) {
+            forecast.onServed();
+            forecast.onRefused(10);
+            endPeriodWith(20);
+        }
+        forecast.advance(nowMicros + STEP_MICROS, 19);
+
+        endPeriodWith(20);
+
+        assertThat(forecast.predictedWaitMicros(20, 0)).isZero();
+    }
+
+    @Test
     void aBurstIsRefusedNothingHoweverLarge() {
         waiting = 50_000;
         run(20, 5, 10);
@@ -119,6 +143,11 @@ class WaitForecastTest {
     void aRefusedCallIsToldToComeBackWhenThoseAheadAreServed() {
         assertThat(forecast.retryAfterMicros(3_000)).isBetween(2_900_000L, 3_100_000L);
         assertThat(forecast.retryAfterMicros(0)).isEqualTo(500_000);
+    }
+
+    private void endPeriodWith(int inHand) {
+        nowMicros += Micros.ofMillis(500);
+        forecast.advance(nowMicros, inHand);
     }
 
     private void run(int seconds, int arrivalsPerStep, int capacityPerStep) {
