@@ -165,9 +165,7 @@ public final class Deletions {
                     .orElse(null);
             if (threatened == null) {
                 answer.accept(directory);
-            } else if (threatened.deleting()
-                    || client.clusterTime() - threatened.deletionAskedAt()
-                            < paths.silence().unreachableMicros()) {
+            } else if (threatened.deleting() || maySoonBeConfirmed(threatened)) {
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE,
                         "an earlier share '" + threatened.name() + "' is still being deleted"));
@@ -180,6 +178,12 @@ public final class Deletions {
                 client.submit(order, lookAgain, answer.after(next -> lookAgain.run()));
             }
         }));
+    }
+
+    /** A share that is moving cannot be deleted, so its creators would wait for nothing, and again after each repeat of the deletion. */
+    private boolean maySoonBeConfirmed(ShareEntry doomed) {
+        return !doomed.isMoving()
+                && client.clusterTime() - doomed.deletionAskedAt() < paths.silence().unreachableMicros();
     }
 
     /** Answers if this server's copy has all the shares without a note, and their groups vouch for it. It never fails. */
