@@ -312,6 +312,8 @@ public final class Connection {
                 chooser.onAsked();
             } else if (addresses().areManySilent()) {
                 chooser.onManySilent();
+            } else if (addresses().hasBeenRefused() && !addresses().isGiven(session.address())) {
+                chooser.onLearnedIsSilent();
             }
             chooser.tick();
         }

@@ -27,7 +27,7 @@ final class RouteChooser {
     private enum Reason {
         /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
         SILENCE("it does not answer, and another does"),
-        /** Several dials in a row have met with silence, and so does this one. */
+        /** The dial meets with silence, as others have before it, or at an address that was only learned. */
         NO_WELCOME("it does not welcome the process, and another does"),
         /** The gateway may be the one that is cut off. If the group is down, no candidate gets ready, and nobody moves. */
         SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
@@ -98,6 +98,18 @@ final class RouteChooser {
                     Stream.generate(() -> connection.addresses().nextOtherThan(present.address()))
                             .limit(count)
                             .distinct()
+                            .toList());
+        }
+    }
+
+    /** A learned address may never be in reach, while the given gateways that have just refused the process may be well again. */
+    void onLearnedIsSilent() {
+        if (present.ageTicks() == 2) {
+            begin(
+                    Reason.NO_WELCOME,
+                    others().stream()
+                            .filter(connection.addresses()::isGiven)
+                            .limit(tuning.candidatesAtOnce())
                             .toList());
         }
     }

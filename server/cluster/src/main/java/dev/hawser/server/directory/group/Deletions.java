@@ -183,7 +183,8 @@ public final class Deletions {
     /** A share that is moving cannot be deleted, so its creators would wait for nothing, and again after each repeat of the deletion. */
     private boolean maySoonBeConfirmed(ShareEntry doomed) {
         return !doomed.isMoving()
-                && client.clusterTime() - doomed.deletionAskedAt() < paths.silence().unreachableMicros();
+                && client.clusterTime() - doomed.deletionAskedAt()
+                        < paths.silence().unreachableMicros();
     }
 
     /** Answers if this server's copy has all the shares without a note, and their groups vouch for it. It never fails. */
