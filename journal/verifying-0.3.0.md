@@ -1,7 +1,7 @@
 # What did the audit find in release 0.3.0, and where was its judge wrong?
 
 Release 0.3.0 promises more than 0.2.0 did, and the [audit](audit.md) knew none of it. It was extended from the documents alone. The implementation was read only once a row had been broken.
-[verification.md](../docs/verification.md) has the results for the final code.
+[The last section](#what-the-last-audits-exercised) has the results for the final code.
 
 ## How the new promises are attacked
 
@@ -52,3 +52,75 @@ Half the clients of these audits used TypeScript, and all had `--moves`. They ra
 
 Run 752 was too much for six cores. At that time even a commit that could not conflict took 0.4 to 0.6 s, against 0.06 s a minute later, and the hot object was written one to four times a second. So a round of its queue outlasted the deadline,
 which the design names as a limit. We changed nothing, and did not repeat the run.
+
+## What the last audits exercised
+
+The table sums up [four audits](#the-last-runs) of commit `fa97ace2`, one of them with five replicas and the others with three. The servers went through 40 faults and planned changes, and the clients through 67 faults.
+Each audit ran once, on six cores of a shared machine. Torture and the upgrade were run on the same commit.
+
+The numbers in the first column are those of the promises. The other rows check what the [guide](../docs/guide.md) and [operations](../docs/operations.md) say.
+
+| Promise | Attack | How often | Result |
+|---|---|---|---|
+| 1. A confirmed commit is never lost | every fault; the final state is read through each gateway | 175,738 commits | kept |
+| 1. Nothing commits without a majority | a majority is killed, frozen or cut apart | 2,764 tries | kept |
+| 2. Commits are strictly serializable | moves over 1 to 5 shares, ranges and write skew; conflicts and the clients' clock must form no cycle | 208,087 commits, 28,573 of them read-only | kept |
+| 2. Aborted work leaves no trace | every value that is read is traced to its writer | 132,052 failures | kept |
+| 3. Every run of a body reads one snapshot | the runs that lost are held against the model too | 447,930 runs | kept |
+| 3. No snapshot has part of a commit | whole shares are read, and their containers counted | 246,442 snapshots, and 546 of a large share | kept |
+| 3. A view never goes backwards | failovers, frozen clients, shares closed and reopened | 693,161 looks, 7,824 opens | kept |
+| 4. An unknown outcome resolves, to one outcome | lost answers, killed clients, and resolves that race with commits | 7,019 unknowns, 34,386 answers | kept |
+| 4. No commit is applied twice | adds that are sent again must sum up; all processes race with one id | 1,006,725 sums, 3,344 ids | kept |
+| 5. A cut-off process reads on, and cannot commit | a client is cut off from all gateways | 1,247 snapshots, 26,821 tries | kept |
+| 5. A snapshot is no older than its age | each age is held against all clients' confirmations | 238,618 snapshots | kept |
+| 6. No writer of a hot object starves | many connections write one object for 20 s, and each must commit | 400 writers | kept; throughput is [measured elsewhere](../docs/performance.md) |
+| 7. No subscriber makes memory grow | frozen clients, slow watchers and slow links, with small heaps; no process may die | 194 looks | kept, as far as minutes can show |
+| 8. An old or empty disk does not vote | it is offered a majority with replicas that are behind | 29,205 tries | kept |
+| Guards, bounds, queues and lists hold | blind changes across shares, near the bounds | 40,923 commits, 2,056,993 reads | kept |
+| Versions and tokens are obeyed | rivals save the same form late, after another connection's token | 14,597 saves | kept |
+| A watcher gets every commit, once and in order | slow watchers, failovers, commits in doubt | 554,335 commits told, 6 late | kept |
+| A share moves while it is in use | moves are ordered and called off through every fault | 1,054 moves, 17 as a fault struck | kept |
+| A deleted share takes no commit, watchers are told, and old handles stay dead | shares are deleted under their writers, and the names used again | 541 deletions, 61 as a fault struck; 1,727 notices | kept |
+| A view leaves a lost group behind, and gets its shares back | some groups lose their majority | 697 snapshots, 7,532 reads of a lost share | kept |
+| `lastWholeSnapshot` is whole, and the last | it is asked for whenever a share is unavailable | 712 snapshots | kept |
+| A long transaction commits, and a slow body loses its turn | bodies of up to 3 s among quick writers | 136 long, 13 slow | kept |
+| A process on a slow link commits, and its view advances | 64 kbit/s for 15 s | 4 spells | kept |
+| An overload applies nothing that it refuses, and says when to retry | one object is flooded | 33,346 refusals | kept |
+| A transaction ends by its deadline | every fault; 2 s more are allowed | 373,625 transactions | kept |
+| Losing a minority, a zone or a path fails no transaction | kills, freezes, cuts, and servers replaced | 20,031, 9,492 and 2,638 transactions | kept |
+| Nor does a planned change, or the time between faults | rolling restarts, drains and new groups | 8,261 and 29,742 transactions | kept |
+| Servers and clients recover by themselves | after each fault all must get ready; a second server with the same id must exit | 69 waits | kept |
+| Limits, rights and quotas are enforced | requests on either side of them; one identity takes all sessions; heaps are filled | 64, 12, 2 and 6 requests | kept |
+| A backup is of one moment, and has all that was confirmed | it is taken while faults strike, restored, and held against the model | 55 backups | kept |
+| The TypeScript client keeps the same promises | two of the four clients use it, and are counted in the rows above | 84,453 commits and 177,263 snapshots, 3,710 of them while a share was unavailable | kept |
+| A backup made by 0.2.0 restores | [the upgrade](../docs/operations.md#upgrading) is done by hand, with TLS, and undone again | once, with 16,328 objects of maps, lists, queues and counters | kept |
+
+The rows that say "fails no transaction" count calls with the default deadline. They excuse a call whose own process was frozen, slowed or cut off, and one within 5 s of a graver fault.
+They also allow what the guide says of a shared id, of a deleted share, and of the [first seconds after an outage](#where-the-judges-were-wrong).
+
+Earlier audits of this release found four ways in which calls failed needlessly, which are mended, and two in which the guide was wrong. In one more, on starved processors, a writer of the hot object ran out of time, which is a [known limit](../docs/design.md#known-limits).
+
+### The last runs
+
+Every audit also had `--moves --backups --typescript client/typescript`, after `npm ci && npm run build`. A seed fixes the order of the faults, but not their timing.
+
+| `hawser` | Size | Result |
+|---|---|---|
+| `audit --seed 801 --duration 2m --rush --groups 3 --faults KILL,FREEZE,CUT,BROKEN_PATH,BRIDGE,ROLLING_RESTART,DRAIN,GROW` | 30,440 commits | every row kept |
+| `audit --seed 802 --duration 150s --secure --storm 400 --faults ONE_WAY_CUT,SHATTER,LOSE_MAJORITY,EMPTY_DISK,OLD_DISK,POWER_CUT,POWER_CUT_AND_OLD_DISK,TWIN` | 28,181 commits | every row kept |
+| `audit --seed 803 --duration 2m --replicas 5 --faults KILL,FREEZE,CUT,BRIDGE,EMPTY_DISK,OLD_DISK,POWER_CUT_AND_OLD_DISK,SHATTER` | 58,324 commits | every row kept |
+| `audit --seed 804 --duration 2m --servers 6 --zones 3 --faults STRAND,STRAND,STRAND,KILL,FREEZE,CUT` | 91,142 commits | every row kept |
+| `torture --seed 805 --duration 2m --replicas 5 --servers 5` | 29,486 commits | no anomaly |
+| `torture --seed 806 --duration 2m --servers 6 --zones 3 --changes` | 30,628 commits | no anomaly |
+| `simulate`, seeds 300,000 to 319,999, on the earlier `e75300c6` | 7.6 million commits | all passed |
+| `simulate`, seeds 340,000 to 359,999 | 7.6 million commits | no wrong data; two failed, one by a fault of the test |
+
+**Four seeds of those runs [were not mended then](simulation.md).** In two, a waiting turn was passed a few times more than is allowed. In one, a gateway refused a call 0.85 s after an outage had ended. In one, an operator's move took effect after it had been refused.
+All 60 planted faults are still caught.
+
+### On many machines
+
+These runs were of somewhat earlier commits of this release, and were judged by the [benchmark's](../docs/benchmarks.md) own checks, not by the audit. None found a violation.
+
+- Full `peak` ran on 38 and 46 machines, also while all stores were restarted and while a group was lost. Its consoles shared processes.
+- A small port of 127 processes ran on 38 machines, through real losses of power, a partition, and a store that came back empty.
