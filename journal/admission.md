@@ -116,7 +116,10 @@ connect through a relay for the whole run, which we suspect of the slow handoff.
 
 `HotKeyBacklogTest` allows an overload a p99 of 5 s, and had 4.92 to 5.04 s by seed. That was arithmetic, and not chance. A line never refused its oldest four, a round of sixty processes takes a second, and each call behind a key's holder waits a round more.
 The process has one ticket for the key however many wait behind it, so the other three gained it nothing. A key's line now keeps one. In two seeds each, the p99 fell from 4,976 and 4,922 ms to 2,499 and 2,507 ms.
-The commits were 3,044 and 3,025 before, and 3,071 and 3,043 after, and the process with the fewest had 43 or 46 before, and 46 after. The cost is that in a lasting overload a third call on one key can be refused, where only a sixth could. It was not measured on real processes.
+The commits were 3,044 and 3,025 before, and 3,071 and 3,043 after, and the process with the fewest had 43 or 46 before, and 46 after. The cost is that in a lasting overload a third call on one key can be refused, where only a sixth could. The gain was not measured on real processes.
+
+At first every line kept only one, however quickly it moved. That was wrong: on real processes, four times four threads on one key, some with deadlines of a few milliseconds, then had 2,353 calls refused in 70 s, and `status` named an overload all the time.
+Calls that run out of time count as growth, and the four had been what kept such a trend harmless. So a line is cut to one only once its first call has waited half a second.
 
 ## Callers that try again
 

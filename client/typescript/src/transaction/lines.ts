@@ -89,13 +89,15 @@ export class Lines {
   #retryAfterMsIfRefused(
     share: number,
     line: Map<Member, unknown>,
-    kept: number,
+    keptIfSlow: number,
     member: Member,
     deadlineMs: number,
   ): number | undefined {
     const [first = member] = line.keys();
     const nowMs = performance.now();
     const firstWaitedMs = nowMs - first.firstLossMs;
+    // Calls with tiny deadlines can fake a trend, so a few calls in a line that moves are never refused.
+    const kept = firstWaitedMs > TUNING.slowQueueMs ? keptIfSlow : TUNING.leastInFlight;
     const refuses =
       this.#isBacklog(share, member, nowMs) ||
       (first !== member && line.size > kept && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * never refused, so the process keeps its part of every key.
  */
 final class Lines {
-    /** One successor is enough to keep the process in a key's queue, and each further call would wait a whole round longer. */
-    private static final int KEPT_BEHIND_HOLDER = 1;
-
     private final ClientTuning tuning;
     private final WaitForecast forecast;
     private final RecentOutages outages;
@@ -194,15 +191,18 @@ final class Lines {
             }
             for (KeyLine line : lines) {
                 if (line.waiting != null && !equals(line.holder)) {
-                    return judge(line.key.share, line.waiting, KEPT_BEHIND_HOLDER, nowMicros, allowedMicros);
+                    // One successor keeps the process in the key's queue, and each further call waits a round longer.
+                    return judge(line.key.share, line.waiting, 1, nowMicros, allowedMicros);
                 }
             }
             return 0;
         }
 
-        private long judge(ShareHandle share, Set<Member> line, int kept, long nowMicros, long allowedMicros) {
+        private long judge(ShareHandle share, Set<Member> line, int keptIfSlow, long nowMicros, long allowedMicros) {
             Member first = line.iterator().next();
             long waitedMicros = first.call.diagnosis.sinceFirstLossMicros(nowMicros);
+            // Calls with tiny deadlines can fake a trend, so a few calls in a line that moves are never refused.
+            int kept = waitedMicros > tuning.slowQueueMicros() ? keptIfSlow : tuning.leastInFlight();
             boolean refuses = isBacklog(share, nowMicros)
                     || (!equals(first)
                             && line.size() > kept

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.ConnectionState;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Weather;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -175,6 +177,24 @@ class HotKeyBacklogTest {
     }
 
     @Test
+    void aFewCallersOnAQuickKeyAreRefusedNothingThoughSomeOfTheirCallsRunOutOfTime() {
+        story.cluster.network().setWeather(USUAL);
+        List<Outcome<?>> outcomes = new ArrayList<>();
+        for (Writer writer : crowd.all.subList(0, 2)) {
+            for (int caller = 0; caller < 4; caller++) {
+                keepCallingInHaste(writer, outcomes);
+            }
+        }
+
+        story.passMillis(10_000);
+
+        assertThat(outcomes).anyMatch(Outcome.Aborted.class::isInstance);
+        assertThat(outcomes)
+                .noneMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
+    }
+
+    @Test
     void aBurstOnlyWaits() {
         story.cluster.network().setWeather(USUAL);
         offer(15);
@@ -241,6 +261,16 @@ class HotKeyBacklogTest {
                     writer.client
                             .loop()
                             .schedule(Micros.ofMillis(gapMillis), () -> keepCalling(writer, key, gapMillis, outcomes));
+                });
+    }
+
+    private void keepCallingInHaste(Writer writer, List<Outcome<?>> outcomes) {
+        var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(dice.oneOf(10, 30, 100, 2_000)));
+        writer.client.when(
+                writer.client.hawser().runAsync(options, tx -> writer.rewrite(tx, "share0", "key1")),
+                (outcome, failure) -> {
+                    outcomes.add(outcome);
+                    writer.client.loop().execute(() -> keepCallingInHaste(writer, outcomes));
                 });
     }
 
