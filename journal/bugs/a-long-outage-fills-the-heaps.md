@@ -1,6 +1,6 @@
 # While one group is down, outcomes fill the heaps and the healthy groups refuse writes
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** its developer, who held the design's known limits against the promises.
 
@@ -9,10 +9,8 @@ Reports: none. Harm: broken promise. State: open.
 **Cause.** No ledger shrinks while any group is down, for two reasons. The lost group may hold an undecided attempt, and will ask the others for their votes. And [unknown outcomes must still resolve](an-outage-uses-up-the-retention.md) when it returns.
 The servers [refuse writes](ledgers-are-not-counted.md) when history has used up its room, where they used to die.
 
-**Fix.** None has been tried. Outcomes of commits in one group, which their senders have heard, could expire regardless. But a ledger has one floor for all ids, below which it answers *expired*, and that answer would then stand for the unknowns of the outage too. Telling them apart needs another form of ledger.
+**Fix.** The outcome of an id that the library made is [forgotten once it has been delivered](../one-log/outcomes.md), which needs no clock and no other group. An unknown is a gap between the delivered ranges of its origin, so it still resolves.
 
-**Cost.** None.
+**Cost.** Such an id may resolve as *expired* at once. The outcomes of ids that the application made still age only while all groups are up, since nobody can ask about them meanwhile. The operations guide sizes that.
 
-**Test.** `BoundedMemoryTest.norIsItWhileAnotherGroupIsDown` is expected to fail. The test before it has the same load without the outage, and passes.
-
-**For users.** While any group is down no outcomes expire, so an outage of hours can fill the heaps, by about 190 MB an hour for each 1,000 commits a second, and the healthy groups then refuse writes until the group is back and old outcomes have expired.
+**Test.** `BoundedMemoryTest.norIsItWhileAnotherGroupIsDown`, and `DeliveredOutcomesTest`, which demands flat ledgers for two hours beside a lost group.

@@ -352,7 +352,10 @@ export class Hawser extends Handle {
 
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
-    this.#engine.connection.close('The connection has been closed.');
+    const { connection, ids } = this.#engine;
+    const last = ids.lastAcknowledgement();
+    if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
+    connection.close('The connection has been closed.');
   }
 
   async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {

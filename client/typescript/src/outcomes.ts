@@ -75,7 +75,7 @@ export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown<T>;
 /**
  * - `committed`: it committed its writes. This is final.
  * - `nothingWritten`: it has changed nothing, and never will. It may have failed, or have committed without writing, which leaves no record. This is final.
- * - `expired`: it is older than the cluster's memory of outcomes.
+ * - `expired`: the cluster has forgotten it. An id that the library made may expire as soon as its call has ended with a definite outcome. Any other is kept for at least an hour.
  * - `unknown`: the cluster did not answer. Ask again.
  */
 export type Resolution =

@@ -66,11 +66,38 @@ const toGateway: ToGateway[] = [
   { kind: 'delete', request: 9, share: 300 },
   { kind: 'confirm', ticket: Uint8Array.of(1, 2), order: { kind: 'delete', request: 9, share: 0, absentName: 'a' } },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
-  { kind: 'submit', attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts } },
   {
     kind: 'submit',
-    attempt: { id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts },
+    attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
+  },
+  {
+    kind: 'submit',
+    attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
     groups: [0, 300],
+  },
+  {
+    kind: 'submit',
+    attempt: {
+      id,
+      number: 2,
+      rank: 900n,
+      snapshot: time,
+      acknowledgement: {
+        delivered: [
+          { from: 0, to: 300 },
+          { from: 301, to: 1000 },
+        ],
+      },
+      parts: [],
+    },
+  },
+  {
+    kind: 'acknowledge',
+    id,
+    delivered: [
+      { from: 0, to: 300 },
+      { from: 301, to: 1000 },
+    ],
   },
   {
     kind: 'askTurn',
@@ -95,7 +122,14 @@ const toGateway: ToGateway[] = [
     id,
     attempt: {
       number: 2,
-      fingerprint: fingerprintOf({ id, number: 2, rank: 900n, snapshot: time, heardThrough: 1000, parts }),
+      fingerprint: fingerprintOf({
+        id,
+        number: 2,
+        rank: 900n,
+        snapshot: time,
+        acknowledgement: { heardThrough: 1000 },
+        parts,
+      }),
     },
   },
   { kind: 'leave' },
@@ -169,6 +203,7 @@ const toProcess: ToProcess[] = [
 
 test('every message to a gateway has the bytes that Java gives it', () => {
   const nameOf = (message: ToGateway) => {
+    if (message.kind === 'submit' && 'delivered' in message.attempt.acknowledgement) return 'submitWithDeliveries';
     if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
     if (message.kind === 'resolve' && message.attempt) return 'resolveAnAttempt';

@@ -186,6 +186,11 @@ export class Connection {
     this.#session.send(message instanceof Uint8Array ? message : encode(message));
   }
 
+  sendAtOnce(message: ToGateway): void {
+    this.send(message);
+    this.#session?.flush();
+  }
+
   close(why: string): void {
     if (this.state === 'closed') return;
     clearInterval(this.#ticker);

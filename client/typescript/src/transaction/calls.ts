@@ -110,8 +110,10 @@ export class Calls {
       options.signal,
     );
     this.#byId.set(call.id, call);
+    let isKnown = true;
     try {
       const outcome = await call.outcome(!this.ids.isOwn(call.id), options.after ?? 0);
+      isKnown = outcome.status !== 'unknown';
       if (outcome.status === 'unknown') this.ids.onUnknown(call.id);
       if (outcome.status === 'committed' && !outcome.visible)
         this.#overdueCommitTime = Math.max(this.#overdueCommitTime, outcome.time);
@@ -120,6 +122,7 @@ export class Calls {
       this.#byId.delete(call.id);
       this.connection.onCallEnded();
       if (!call.hasSent) await this.#breather.afterUnsentCall();
+      call.onTold(isKnown);
     }
   }
 
@@ -146,7 +149,7 @@ export class Calls {
       number: attempts.nextNumber,
       rank: 0n,
       snapshot,
-      heardThrough: 0,
+      acknowledgement: { heardThrough: 0 },
       parts,
     });
     this.#checks.set(id, check);

@@ -2,6 +2,7 @@ import type { ClusterTime } from '../connection/connection.js';
 import { RefusedError } from '../errors.js';
 import { refused } from '../outcomes.js';
 import { formatId, parseId, type TransactionId } from '../wire/id.js';
+import { type Minted, Acknowledgements } from './acknowledgements.js';
 
 const MAX_UNUSED = 250_000;
 const MAX_REMEMBERED = 10_000;
@@ -13,9 +14,11 @@ const USABLE_MS = 4 * 60_000;
 /**
  * Mints ids, and says how far their outcomes have been heard.
  *
- * Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
- * after an unknown outcome that number must never rise again, and the process takes a new origin. Gateways ration those, so
- * it does that only now and then, and acknowledges nothing meanwhile.
+ * The library's own ids have an origin of their own, whose `Acknowledgements` let groups forget each outcome once it has been delivered.
+ *
+ * The application's ids are kept by time, and a commit for longer if its sender may not have heard of it. They are used in any order, or
+ * never, so their origin acknowledges with one time. After an unknown outcome that must never rise again, and the process takes a new
+ * origin. Gateways ration those, so it does that only now and then, and acknowledges nothing meanwhile.
  */
 export class Ids {
   readonly #ownOrigins = new Set<bigint>();
@@ -23,6 +26,7 @@ export class Ids {
   readonly #usedForOthers = new Set<TransactionId>();
   #owner = -1n;
   #origin = 0n;
+  #acknowledgements = new Acknowledgements(-1n, 0n);
   /** Whether an outcome of that origin is unknown. */
   #isSpoilt = false;
   #nextOriginAtMs = -Infinity;
@@ -33,6 +37,8 @@ export class Ids {
     if (owner === this.#owner) return;
     this.#owner = owner;
     this.#takeOrigin();
+    // It is as random as the other, and no origin of the application's ids is even.
+    this.#acknowledgements = new Acknowledgements(owner, this.#origin ^ 1n);
   }
 
   /** Notes a time that some group has logged. */
@@ -44,6 +50,16 @@ export class Ids {
     if (this.mayAcknowledge(id)) this.#isSpoilt = true;
   }
 
+  lastAcknowledgement(): ReturnType<Acknowledgements['last']> {
+    return this.#acknowledgements.last();
+  }
+
+  /** Mints an id for a call that has brought none. */
+  mintForCall(): Minted {
+    return this.#acknowledgements.mint(this.#loggedTime);
+  }
+
+  /** Mints an id that no acknowledgement will name as delivered. */
   mint(): TransactionId {
     if (this.#isSpoilt && performance.now() >= this.#nextOriginAtMs) {
       this.#nextOriginAtMs = performance.now() + ORIGIN_GAP_MS;
@@ -85,7 +101,7 @@ export class Ids {
 
   /** Tells whether this process minted the id. No other can use that without adopting it. */
   isOwn(id: TransactionId): boolean {
-    return this.#ownOrigins.has(parseId(id).origin);
+    return this.#ownOrigins.has(parseId(id).origin | 1n);
   }
 
   mayAcknowledge(id: TransactionId): boolean {

@@ -19,13 +19,24 @@ export interface Part {
   readonly writes: readonly Write[];
 }
 
+/** The births from the first number up to, and not including, the second. */
+export interface Births {
+  readonly from: number;
+  readonly to: number;
+}
+
+export const MAX_RANGES = 8;
+
+/** What has reached the sender of its origin's earlier outcomes. Ids of the application have the first form, and the library's the second. */
+export type Acknowledgement = { readonly heardThrough: number } | { readonly delivered: readonly Births[] };
+
 /** One run of a transaction's body. */
 export interface Attempt {
   readonly id: TransactionId;
   readonly number: number;
   readonly rank: bigint;
   readonly snapshot: number;
-  readonly heardThrough: number;
+  readonly acknowledgement: Acknowledgement;
   readonly parts: readonly Part[];
 }
 
@@ -39,8 +50,22 @@ export interface Claim {
 }
 
 export function writeAttempt(out: Writer, attempt: Attempt): Writer {
-  writeId(out, attempt.id).varint(attempt.number).bigVarint(attempt.rank);
-  return out.varint(attempt.snapshot).varint(attempt.heardThrough).list(attempt.parts, writePart);
+  const { acknowledgement } = attempt;
+  writeId(out, attempt.id);
+  if ('delivered' in acknowledgement) out.byte(0);
+  out.varint(attempt.number).bigVarint(attempt.rank).varint(attempt.snapshot);
+  if ('delivered' in acknowledgement) {
+    writeDelivered(out, acknowledgement.delivered);
+  } else {
+    out.varint(acknowledgement.heardThrough);
+  }
+  return out.list(attempt.parts, writePart);
+}
+
+export function writeDelivered(out: Writer, delivered: readonly Births[]): Writer {
+  out.byte(1 + delivered.length);
+  for (const { from, to } of delivered) out.varint(from).varint(to - from);
+  return out;
 }
 
 /** Returns what names the attempt's work to a gateway, without sending it again. */

@@ -1,5 +1,5 @@
 import { Writer } from '../kernel/writer.js';
-import { type Attempt, type Claim, writeAttempt, writeClaim } from './attempt.js';
+import { type Attempt, type Births, type Claim, writeAttempt, writeClaim, writeDelivered } from './attempt.js';
 import { type Bookmark, writeBookmark } from './bookmark.js';
 import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
@@ -47,6 +47,7 @@ export type ToGateway =
       claims: readonly Claim[];
     }
   | { kind: 'endTurn'; id: TransactionId }
+  | { kind: 'acknowledge'; id: TransactionId; delivered: readonly Births[] }
   | { kind: 'leave' }
   | { kind: 'mayMove'; gateways: readonly string[] }
   | { kind: 'stay' }
@@ -115,6 +116,8 @@ function write(out: Writer, message: ToGateway): Writer {
       writeId(out.byte(6), message.id).varint(message.turn).bigVarint(message.rank).varint(message.leaseMicros);
       out.varint(message.longMicros);
       return out.varint(message.patienceMicros).string(message.label).list(message.claims, writeClaim);
+    case 'acknowledge':
+      return writeDelivered(writeId(out.byte(21), message.id), message.delivered);
     case 'endTurn':
       return writeId(out.byte(7), message.id);
     case 'resolve':

@@ -158,14 +158,21 @@ export function readSent(input: Reader) {
       return { kind: 'close', share: input.varint() } as const;
     case 5:
     case 34: {
-      const head = { id: readId(input), number: input.varint(), rank: input.varint(), snapshot: input.varint() };
-      const heardThrough = input.varint();
+      const [id, first] = [readId(input), input.varint()];
+      const head = { id, number: first || input.varint(), rank: input.varint(), snapshot: input.varint() };
+      const acknowledgement = first ? { heardThrough: input.varint() } : { delivered: readDelivered(input) };
       const parts = input.list(() => {
         const [share, reads] = [input.varint(), input.list(readSpan)];
         expect(input.varint(), 'guards').toBe(0);
         return { share, reads, guards: [], writes: input.list(readChange) };
       });
-      return { kind: 'submit', ...head, heardThrough, parts, groups: kind === 34 ? input.list(readInt) : [] } as const;
+      return {
+        kind: 'submit',
+        ...head,
+        acknowledgement,
+        parts,
+        groups: kind === 34 ? input.list(readInt) : [],
+      } as const;
     }
     case 6: {
       const head = { id: readId(input), number: input.varint(), rank: input.varint() };
@@ -201,6 +208,8 @@ export function readSent(input: Reader) {
       return { kind: 'hurry', time: input.varint() } as const;
     case 20:
       return { kind: 'waited', id: readId(input), micros: input.varint() } as const;
+    case 21:
+      return { kind: 'acknowledge', id: readId(input), delivered: readDelivered(input) } as const;
     case 24:
       return { kind: 'mayMove', gateways: input.list(() => input.string()) } as const;
     case 26:
@@ -212,4 +221,11 @@ export function readSent(input: Reader) {
     default:
       throw new Error(`A scripted server does not expect a message of kind ${kind}.`);
   }
+}
+
+function readDelivered(input: Reader) {
+  return Array.from({ length: input.byte() - 1 }, () => {
+    const from = input.varint();
+    return { from, to: from + input.varint() };
+  });
 }

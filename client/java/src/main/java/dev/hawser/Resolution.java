@@ -11,7 +11,10 @@ public sealed interface Resolution {
      */
     record NothingWritten() implements Resolution {}
 
-    /** It is older than the cluster's memory of outcomes. It may or may not have committed, but cannot any more. */
+    /**
+     * The cluster has forgotten it. It may or may not have committed, but cannot any more. An id that the library made may expire as soon
+     * as its call has returned a definite outcome. Any other is kept for at least an hour.
+     */
     record Expired() implements Resolution {}
 
     /** Part of the cluster did not answer in time. Ask again. */

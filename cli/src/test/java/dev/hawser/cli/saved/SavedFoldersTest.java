@@ -145,7 +145,7 @@ class SavedFoldersTest {
                 .toList();
         for (int i = 0; i < calls.size(); i++) {
             Call call = calls.get(i);
-            Resolution answer = answers.get(i).join();
+            Resolution answer = unlessForgotten(call, answers.get(i).join());
             var found = assertThat(answer).as(call.toString());
             switch (call.told()) {
                 case COMMITTED -> found.isEqualTo(new Resolution.Committed(call.time()));
@@ -154,6 +154,15 @@ class SavedFoldersTest {
             }
             found.isEqualTo(answered.computeIfAbsent(call.id(), id -> answer));
         }
+    }
+
+    /** The library's own ids have even origins, which no id of format 5 has. Only those may expire, and only once they have been delivered. */
+    private static Resolution unlessForgotten(Call call, Resolution answer) {
+        boolean isLibrarys = TransactionId.parse(call.id()).origin() % 2 == 0;
+        if (!(answer instanceof Resolution.Expired) || !isLibrarys || call.told() == Told.UNKNOWN) {
+            return answer;
+        }
+        return call.told() == Told.COMMITTED ? new Resolution.Committed(call.time()) : new Resolution.NothingWritten();
     }
 
     private void commitMore(Clients clients, Expected expected) {

@@ -85,6 +85,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         if (connection.state() == ConnectionState.CLOSED) {
             return;
         }
+        ids.lastAcknowledgement().ifPresent(connection::send);
         connection.close(why);
         shortcuts.closeAll();
         inbox.close();

@@ -13,6 +13,7 @@ import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
@@ -222,37 +223,37 @@ class OutcomesTest extends ClientStory {
     @Test
     void unknownOutcomesCostAnOriginOnlyNowAndThenAndNothingIsAcknowledgedMeanwhile() {
         TransactionOptions hasty = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(200));
-        client.runAsync(hasty, tx -> write(tx, "yard", "a", "x"));
+        client.runAsync(withOwnId(hasty), tx -> write(tx, "yard", "a", "x"));
         submitted();
         loop.passMillis(300);
-        client.runAsync(hasty, tx -> write(tx, "yard", "b", "x"));
+        client.runAsync(withOwnId(hasty), tx -> write(tx, "yard", "b", "x"));
         Attempt lost = submitted();
         loop.passMillis(300);
         gateway.send(end(200));
 
-        client.runAsync(tx -> write(tx, "yard", "c", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "c", "x"));
         Attempt next = submitted();
         assertThat(next.id().origin()).isEqualTo(lost.id().origin());
-        assertThat(next.heardThrough()).isLessThanOrEqualTo(lost.snapshot());
+        assertThat(heardThrough(next)).isLessThanOrEqualTo(lost.snapshot());
         commit(next, 201);
 
         loop.passMillis(10_000);
         gateway.send(end(300));
-        client.runAsync(tx -> write(tx, "yard", "d", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "d", "x"));
         Attempt later = submitted();
         assertThat(later.id().origin()).isNotEqualTo(lost.id().origin());
-        assertThat(later.heardThrough()).isEqualTo(300);
+        assertThat(heardThrough(later)).isEqualTo(300);
     }
 
     @Test
     void outcomesAreAcknowledgedOnlyBelowEveryUnfinishedCallAndNeverAfterAnUnknown() {
-        client.runAsync(tx -> write(tx, "yard", "lost", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "lost", "x"));
         Attempt lost = submitted();
         TransactionId mintedEarly = client.newTransactionId();
         gateway.send(end(200));
-        client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "a", "x"));
         Attempt next = submitted();
-        assertThat(next.heardThrough()).isEqualTo(100);
+        assertThat(heardThrough(next)).isEqualTo(100);
         assertThat(next.id().birth()).isEqualTo(200);
         commit(next, 201);
 
@@ -260,12 +261,12 @@ class OutcomesTest extends ClientStory {
         gateway.takeAll(ToGateway.Submit.class);
         gateway.send(end(300));
 
-        client.runAsync(tx -> write(tx, "yard", "b", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "b", "x"));
         Attempt afterwards = submitted();
         assertThat(afterwards.id().origin()).isNotEqualTo(lost.id().origin());
-        assertThat(afterwards.heardThrough()).isEqualTo(300);
+        assertThat(heardThrough(afterwards)).isEqualTo(300);
         client.runAsync(TransactionOptions.DEFAULT.withId(mintedEarly), tx -> write(tx, "yard", "c", "x"));
-        assertThat(submitted().heardThrough()).isZero();
+        assertThat(heardThrough(submitted())).isZero();
     }
 
     /** A body on another thread may still be writing to the share, and its group can commit that below the view. */
@@ -277,12 +278,40 @@ class OutcomesTest extends ClientStory {
         gateway.send(end(200));
         assertThat(client.snapshot().unavailableShares()).containsExactly("berth");
 
-        client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "a", "x"));
         submitted();
         gateway.send(end(300));
-        client.runAsync(tx -> write(tx, "yard", "b", "x"));
+        client.runAsync(withOwnId(TransactionOptions.DEFAULT), tx -> write(tx, "yard", "b", "x"));
 
-        assertThat(submitted().heardThrough()).isEqualTo(100);
+        assertThat(heardThrough(submitted())).isEqualTo(100);
+    }
+
+    @Test
+    void anAcknowledgementNamesTheLibrarysIdsWhoseOutcomesWereDeliveredAndNoOthers() {
+        client.runAsync(
+                TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(200)), tx -> write(tx, "yard", "lost", "x"));
+        long unknown = submitted().id().birth();
+        loop.passMillis(300);
+        client.runAsync(TransactionOptions.DEFAULT.untilDurable(), tx -> write(tx, "yard", "a", "x"));
+        Attempt delivered = submitted();
+        client.runAsync(tx -> write(tx, "yard", "b", "x"));
+        Attempt open = submitted();
+        assertThat(open.acknowledgement()).isEqualTo(new Acknowledgement.Delivered(List.of()));
+        commit(delivered, 101);
+
+        client.runAsync(tx -> write(tx, "yard", "c", "x"));
+        assertThat(submitted().acknowledgement())
+                .isEqualTo(new Acknowledgement.Delivered(List.of(
+                        new Acknowledgement.Births(unknown + 1, open.id().birth()))));
+        assertThat(client.newTransactionId().origin()).isNotEqualTo(open.id().origin());
+    }
+
+    private TransactionOptions withOwnId(TransactionOptions options) {
+        return options.withId(client.newTransactionId());
+    }
+
+    private static long heardThrough(Attempt attempt) {
+        return ((Acknowledgement.HeardThrough) attempt.acknowledgement()).time();
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
@@ -45,7 +46,7 @@ final class Submission {
     boolean hasFalseGuard;
 
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
-    Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, long heardThrough) {
+    Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, Acknowledgement acknowledgement) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
         List<Part> parts = new ArrayList<>(touches.size());
@@ -59,7 +60,7 @@ final class Submission {
                 noteKeys(touch, part);
             }
         }
-        attempt = new Attempt(id, number, rank, draft.snapshotTime(), heardThrough, parts);
+        attempt = new Attempt(id, number, rank, draft.snapshotTime(), acknowledgement, parts, 0);
         // The list of groups is counted always, so that what fits does not depend on whether a share has moved.
         int items = attempt.itemCount() + shares.size();
         if (items > Attempt.MAX_ITEMS) {

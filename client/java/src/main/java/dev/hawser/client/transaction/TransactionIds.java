@@ -3,10 +3,13 @@ package dev.hawser.client.transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Moment;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -15,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Mints ids, and says how far their outcomes have been heard. Any thread may use it.
  *
- * <p>Groups keep a commit for longer if its sender may not have heard of it. An origin acknowledges with one number, so
- * after an unknown outcome that number must never rise again, and the process takes a new origin. Gateways ration those, so
+ * <p>The library's own ids have an origin of their own, whose {@link Acknowledgements} let groups forget each outcome once it has been delivered.
+ *
+ * <p>The application's ids are kept by time, and a commit for longer if its sender may not have heard of it. They are used in any order, or never, so their
+ * origin acknowledges with one time. After an unknown outcome that must never rise again, and the process takes a new origin. Gateways ration those, so
  * it does that only now and then, and acknowledges nothing meanwhile.
  */
 public final class TransactionIds {
@@ -35,6 +40,7 @@ public final class TransactionIds {
     private final Set<TxId> usedForOthers = new LinkedHashSet<>();
     private final AtomicLong lastBirth = new AtomicLong();
     private volatile Origin origin = new Origin(0, 0);
+    private volatile Acknowledgements acknowledgements = new Acknowledgements(0, 0);
     private volatile long loggedTime;
 
     private long nextOriginAtMicros = Long.MIN_VALUE;
@@ -49,6 +55,8 @@ public final class TransactionIds {
         }
         if (origin.number == 0 || origin.owner != owner) {
             takeOrigin(owner, random);
+            // It is as random as the other, and no origin of the application's ids is even.
+            acknowledgements = new Acknowledgements(owner, origin.number ^ 1);
         }
     }
 
@@ -115,6 +123,17 @@ public final class TransactionIds {
         return new TransactionId(id.owner(), id.origin(), id.birth());
     }
 
+    /** See {@link Acknowledgements#last}. */
+    public Optional<ToGateway.Acknowledge> lastAcknowledgement() {
+        return acknowledgements.last();
+    }
+
+    /** Mints an id for a call that has brought none. */
+    Acknowledgements.Gap mintForCall() {
+        return acknowledgements.mint(loggedTime);
+    }
+
+    /** Mints an id that no acknowledgement will name as delivered. */
     TxId mint() {
         long earliest = loggedTime;
         Origin current = origin;
@@ -128,7 +147,7 @@ public final class TransactionIds {
 
     /** Tells whether this process minted the id. No other can use that without adopting it. */
     synchronized boolean isOwn(TxId id) {
-        return ownOrigins.contains(id.origin());
+        return ownOrigins.contains(id.origin() | 1);
     }
 
     /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */
@@ -136,9 +155,12 @@ public final class TransactionIds {
         return isOwn(id) ? unused.remove(id) : remember(usedForOthers, id, MAX_REMEMBERED);
     }
 
-    long heardThrough(TxId id) {
+    /** Returns the acknowledgement for an attempt under an id that the application made. */
+    Acknowledgement heardThrough(TxId id) {
         Origin current = origin;
-        return current.number == id.origin() ? current.heardThrough : 0;
+        return current.number == id.origin()
+                ? new Acknowledgement.HeardThrough(current.heardThrough)
+                : Acknowledgement.NONE;
     }
 
     /** Called on the loop, with a time at or below which no unfinished call can commit. */

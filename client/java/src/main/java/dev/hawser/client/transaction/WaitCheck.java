@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.view.View;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.objects.TxId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class WaitCheck {
         }
         try {
             TxId id = calls.ids.mint();
-            var reads = new Submission(run, true, id, 1, 0, 0);
+            var reads = new Submission(run, true, id, 1, 0, Acknowledgement.NONE);
             if (reads.touchesNothing()) {
                 confirmed = true;
             } else if (!calls.isTooLargeNow(reads)) {

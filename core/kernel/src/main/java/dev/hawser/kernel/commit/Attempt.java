@@ -12,12 +12,13 @@ import java.util.List;
  * @param number counts from 1, or on from {@link #ADOPTED_BASE}; the next attempt is made only after a denial of this one
  * @param rank the transaction's place in queues for turns, lowest first, or 0 until a gateway has given it one
  * @param snapshot the time of the view that it read
- * @param heardThrough the sender has heard the outcome of each commit of this id's origin up to this time
+ * @param acknowledgement which earlier outcomes of this id's origin have reached the sender
  * @param parts one for each share touched, in rising order of share
  * @param digest what a gateway has made of the whole attempt, to tell it from other work under the same id and number. It is 0 until then,
  *     and never passes between a process and a gateway
  */
-public record Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts, int digest) {
+public record Attempt(
+        TxId id, int number, long rank, long snapshot, Acknowledgement acknowledgement, List<Part> parts, int digest) {
     /** The largest encoded attempt. */
     public static final int MAX_BYTES = 32 << 20;
 
@@ -36,16 +37,16 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
     private static final int HELD_BYTES_PER_ITEM = 64;
 
     public Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts) {
-        this(id, number, rank, snapshot, heardThrough, parts, 0);
+        this(id, number, rank, snapshot, new Acknowledgement.HeardThrough(heardThrough), parts, 0);
     }
 
     public Attempt withDigest(int given) {
-        return new Attempt(id, number, rank, snapshot, heardThrough, parts, given);
+        return new Attempt(id, number, rank, snapshot, acknowledgement, parts, given);
     }
 
     /** Returns the same attempt, without the hold on the message that it was read from. */
     public Attempt detached() {
-        return new Attempt(id, number, rank, snapshot, heardThrough, new ArrayList<>(parts), digest);
+        return new Attempt(id, number, rank, snapshot, acknowledgement, new ArrayList<>(parts), digest);
     }
 
     public int itemCount() {
@@ -76,18 +77,27 @@ public record Attempt(TxId id, int number, long rank, long snapshot, long heardT
 
     public void write(ByteWriter out) {
         id.write(out);
-        out.writeVarint(number).writeVarint(rank).writeVarint(snapshot).writeVarint(heardThrough);
+        if (acknowledgement instanceof Acknowledgement.HeardThrough heard) {
+            out.writeVarint(number).writeVarint(rank).writeVarint(snapshot).writeVarint(heard.time());
+        } else {
+            // No attempt has the number 0, so the two forms cannot be confused, in old logs either.
+            acknowledgement.write(
+                    out.writeByte(0).writeVarint(number).writeVarint(rank).writeVarint(snapshot));
+        }
         out.writeList(parts, Part::write);
     }
 
     public static Attempt read(ByteReader in) {
+        TxId id = TxId.read(in);
+        int first = in.readInt();
         return new Attempt(
-                TxId.read(in),
-                in.readInt(),
+                id,
+                first != 0 ? first : in.readInt(),
                 in.readVarint(),
                 in.readVarint(),
-                in.readVarint(),
-                in.readListToPassOn(Part::read));
+                first != 0 ? new Acknowledgement.HeardThrough(in.readVarint()) : Acknowledgement.read(in),
+                in.readListToPassOn(Part::read),
+                0);
     }
 
     /** Writes it as servers pass it on and log it. */

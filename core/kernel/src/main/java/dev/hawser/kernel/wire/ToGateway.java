@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
@@ -220,6 +221,15 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Acknowledges outcomes of the id's origin without an attempt, as a process does when it closes. It gets no answer. */
+    record Acknowledge(TxId id, Acknowledgement acknowledgement) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(21));
+            acknowledgement.write(out);
+        }
+    }
+
     /**
      * Asks for the outcome of an id, and makes sure that it is final.
      *
@@ -422,6 +432,7 @@ public sealed interface ToGateway extends Message {
                         in.readString(),
                         in.readList(Claim::read));
             case 7 -> new EndTurn(TxId.read(in));
+            case 21 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));
             case 8 -> new Resolve(in.readInt(), TxId.read(in));
             case 71 -> new Resolve(in.readInt(), TxId.read(in), in.readInt(), Slice.of(in.readBytes()));
             case 9 -> new Probe(in.readVarint());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -106,6 +107,12 @@ class WireVectorsTest {
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
+        var acknowledgement = new Acknowledgement.Delivered(
+                List.of(new Acknowledgement.Births(0, 300), new Acknowledgement.Births(301, 1000)));
+        messages.put(
+                "submitWithDeliveries",
+                new ToGateway.Submit(new Attempt(ID, 2, 900, TIME, acknowledgement, List.of(), 0)));
+        messages.put("acknowledge", new ToGateway.Acknowledge(ID, acknowledgement));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));

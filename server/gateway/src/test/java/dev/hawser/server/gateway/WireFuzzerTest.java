@@ -3,6 +3,7 @@ package dev.hawser.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
@@ -46,6 +47,7 @@ class WireFuzzerTest {
             new ToGateway.AskTurn(ID, 1, 0, 1_000, 0, 5_000, "label", Claim.of(ATTEMPT)),
             new ToGateway.Submit(ATTEMPT),
             new ToGateway.EndTurn(ID),
+            new ToGateway.Acknowledge(ID, new Acknowledgement.Delivered(List.of(new Acknowledgement.Births(1, 5)))),
             new ToGateway.Resolve(3, ID),
             new ToGateway.ListShares(4, "y"),
             new ToGateway.Admin(5, "status", "{}"),

@@ -18,6 +18,10 @@ public record Losses(
         List<ShareEntry> nameless,
         List<Unshared> torn,
         List<Unshared> dropped) {
+    /** The reason that is given for a group whose torn commits are not all listed. */
+    public static final String UNNAMED_TEARS =
+            "It lacks a part of its log on which other groups have relied to forget commits, so more commits may be torn than are named.";
+
     /**
      * A group whose best log may be short.
      *

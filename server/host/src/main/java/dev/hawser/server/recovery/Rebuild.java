@@ -207,6 +207,8 @@ public final class Rebuild {
     /** What one group knows of another can show a loss that no folder admits to, such as that of volumes which were all rolled back. */
     private Losses reconcile() {
         var votes = new OfflineVotes(groups);
+        // This comes first, as the decisions make the logs longer.
+        votes.findUnnamedTears().forEach(group -> doubt(group, List.of(Losses.UNNAMED_TEARS)));
         List<Dropped> aborted = votes.decideAll();
         List<Unshared> torn = votes.findTorn();
         for (Unshared commit : torn) {

@@ -97,12 +97,17 @@ final class LossCheck {
             Violation.require(
                     !isPartlyThere
                             || cluster.shape().forgetsSoon()
+                            || (job.mayBeForgotten() && admitsUnnamedTears())
                             || losses.torn().stream()
                                     .anyMatch(torn -> torn.id().origin()
                                                     == job.id().origin()
                                             && torn.id().birth() == job.id().birth()),
                     () -> "%s lacks %s, and is not among the torn in %s".formatted(job, missing, losses));
         }
+    }
+
+    private boolean admitsUnnamedTears() {
+        return losses.groups().stream().anyMatch(group -> group.reasons().contains(Losses.UNNAMED_TEARS));
     }
 
     private void checkThatItGoesOn(SimulatedClient operator) {

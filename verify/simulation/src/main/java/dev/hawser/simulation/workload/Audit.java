@@ -54,11 +54,22 @@ public final class Audit {
     }
 
     public Job start(SimulatedClient client, Plan plan, TransactionOptions options) {
-        var job = new Job(this, client, plan);
-        jobs.add(job);
+        return start(new Job(this, client, plan, client.hawser().newTransactionId()), options);
+    }
+
+    /** Leaves the id to the library. The job is among the {@link #jobs} only once it has learned that. */
+    public Job startUnderLibrarysId(SimulatedClient client, Plan plan, TransactionOptions options) {
+        return start(new Job(this, client, plan, null), options);
+    }
+
+    private Job start(Job job, TransactionOptions options) {
         finalState = List.of();
         job.start(options);
         return job;
+    }
+
+    void add(Job job) {
+        jobs.add(job);
     }
 
     /** Starts a transaction, and runs the cluster until it has committed and is in the view, as it must in time. */

@@ -29,9 +29,10 @@ public final class Job {
     private final Audit audit;
     private final SimulatedClient client;
     private final Plan plan;
-    private final TransactionId id;
+    private final @Nullable TransactionId given;
     private final long beganNanos;
     private final CompletableFuture<Job> ended = new CompletableFuture<>();
+    private @Nullable TransactionId id;
     private Model.@Nullable Attempt lastAttempt;
     private @Nullable Outcome<?> outcome;
     private Fate fate = Fate.UNKNOWN;
@@ -41,16 +42,21 @@ public final class Job {
     private long lastRunNanos;
     private long decidedNanos = Long.MAX_VALUE;
 
-    Job(Audit audit, SimulatedClient client, Plan plan) {
+    Job(Audit audit, SimulatedClient client, Plan plan, @Nullable TransactionId given) {
         this.audit = audit;
         this.client = client;
         this.plan = plan;
-        this.id = client.hawser().newTransactionId();
+        this.given = given;
         this.beganNanos = audit.nowNanos();
     }
 
     public TransactionId id() {
-        return id;
+        return Objects.requireNonNull(id);
+    }
+
+    /** Tells whether the cluster may have forgotten it at once: the library made its id, and has given the caller a definite outcome. */
+    public boolean mayBeForgotten() {
+        return given == null && ended.isDone() && !(outcome instanceof Outcome.Unknown);
     }
 
     /** Completes when the sender hears an outcome, which a sender that dies never does. */
@@ -103,23 +109,48 @@ public final class Job {
     }
 
     void start(TransactionOptions options) {
-        audit.record(new Event.Began(client.name(), beganNanos, id.toString()));
+        if (given != null) {
+            takeId(given);
+        }
         audit.note(() -> this + " begins " + plan);
         plan.appends().forEach(audit.lists()::countAppend);
-        TransactionOptions all = options.withId(id).onDurable(at -> client.guarded(() -> durable(at)));
+        TransactionOptions all =
+                (given == null ? options : options.withId(given)).onDurable(at -> client.guarded(() -> durable(at)));
         client.when(client.hawser().runAsync(all, this::attempt), this::end);
+    }
+
+    /** The library gives a call a new id only when nothing has been written under the last. */
+    private void takeId(TransactionId next) {
+        if (id == null) {
+            audit.add(this);
+        } else if (!id.equals(next)) {
+            Violation.require(fate != Fate.COMMITTED, () -> this + " has committed, and goes on as " + next);
+            audit.record(new Event.Ended(client.name(), audit.nowNanos(), id.toString(), Fate.ABORTED, 0, false));
+            fate = Fate.UNKNOWN;
+            decidedNanos = Long.MAX_VALUE;
+        } else {
+            return;
+        }
+        id = next;
+        audit.record(new Event.Began(client.name(), beganNanos, next.toString()));
     }
 
     /** Asks any process, and records the answer. */
     public CompletableFuture<Resolution> resolveFrom(SimulatedClient resolver) {
-        CompletableFuture<Resolution> answer = resolver.hawser().resolveAsync(id);
+        TransactionId asked = id();
+        CompletableFuture<Resolution> answer = resolver.hawser().resolveAsync(asked);
         var recorded = new CompletableFuture<Resolution>();
         resolver.when(answer, (resolution, failure) -> {
-            audit.note(() -> resolver + " resolves " + id + ": " + (failure == null ? resolution : failure));
+            audit.note(() -> resolver + " resolves " + asked + ": " + (failure == null ? resolution : failure));
             if (resolution == null) {
                 throw new Violation("resolving " + this + " failed: " + failure);
             }
-            resolved(resolver, resolution);
+            if (asked.equals(id)) {
+                resolved(resolver, resolution);
+            } else {
+                Violation.require(
+                        !(resolution instanceof Resolution.Committed), () -> this + " has also committed as " + asked);
+            }
             recorded.complete(resolution);
         });
         return recorded;
@@ -131,9 +162,10 @@ public final class Job {
     }
 
     private void attempt(Transaction tx) {
+        takeId(tx.id());
         List<Read> reads = new ArrayList<>();
         List<Append> appends = new ArrayList<>();
-        var attempt = new Model.Attempt(id, tx.snapshotTime(), new ArrayList<>());
+        var attempt = new Model.Attempt(id(), tx.snapshotTime(), new ArrayList<>());
         try {
             for (ListId list : plan.reads()) {
                 reads.add(Read.of(list, Lists.read(tx, client.share(list.share()), list)));
@@ -156,7 +188,7 @@ public final class Job {
             audit.note(() -> "%s reads at %d, appends %s and does %s"
                     .formatted(this, attempt.snapshotTime(), appends, attempt.steps()));
             audit.record(new Event.Attempted(
-                    client.name(), audit.nowNanos(), id.toString(), attempt.snapshotTime(), reads, appends));
+                    client.name(), audit.nowNanos(), id().toString(), attempt.snapshotTime(), reads, appends));
             audit.model().attempted(attempt);
             lastAttempt = attempt;
             appended = appends;
@@ -167,7 +199,7 @@ public final class Job {
 
     private void durable(long commitTime) {
         audit.record(
-                new Event.Ended(client.name(), audit.nowNanos(), id.toString(), Fate.COMMITTED, commitTime, false));
+                new Event.Ended(client.name(), audit.nowNanos(), id().toString(), Fate.COMMITTED, commitTime, false));
         learn(Fate.COMMITTED, commitTime);
     }
 
@@ -177,6 +209,9 @@ public final class Job {
             throw new Violation(this + " failed: " + failure, failure);
         }
         outcome = heard;
+        if (heard != null) {
+            takeId(heard.id());
+        }
         if (heard instanceof Outcome.Committed<?> committed) {
             report(Fate.COMMITTED, committed.time(), committed.inView());
         } else if (heard instanceof Outcome.Unknown) {
@@ -192,7 +227,7 @@ public final class Job {
     }
 
     private void report(Fate heard, long commitTime, boolean inView) {
-        audit.record(new Event.Ended(client.name(), audit.nowNanos(), id.toString(), heard, commitTime, inView));
+        audit.record(new Event.Ended(client.name(), audit.nowNanos(), id().toString(), heard, commitTime, inView));
         learn(heard, commitTime);
     }
 
@@ -206,13 +241,15 @@ public final class Job {
             answer = Fate.ABORTED;
         } else if (resolution instanceof Resolution.Expired) {
             Violation.require(
-                    audit.cluster().shape().forgetsSoon(), () -> this + " expired long before the retention was over");
+                    mayBeForgotten() || audit.cluster().shape().forgetsSoon(),
+                    () -> this + " expired before its outcome was delivered, and long before the retention was over");
             // A commit that its sender never heard of is kept for the long retention, so this was none.
-            boolean wouldBeKept =
-                    fate == Fate.UNKNOWN && !audit.cluster().shape().forgetsUnheardCommits();
+            boolean wouldBeKept = fate == Fate.UNKNOWN
+                    && !mayBeForgotten()
+                    && !audit.cluster().shape().forgetsUnheardCommits();
             answer = wouldBeKept ? Fate.ABORTED : Fate.EXPIRED;
         }
-        audit.record(new Event.Resolved(resolver.name(), audit.nowNanos(), id.toString(), answer, commitTime));
+        audit.record(new Event.Resolved(resolver.name(), audit.nowNanos(), id().toString(), answer, commitTime));
         learn(answer, commitTime);
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.SharedCounter;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.world.Mailbox;
@@ -30,9 +31,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever its clients do, a server refuses or sheds work before its heap runs out. Heaps are small here, and so are the tails that a real
@@ -308,11 +309,12 @@ class BoundedMemoryTest {
         SimulatedClient office = story.connect();
         SharedCounter counter = office.share("share0").counter("n");
         SharedMap<Integer, String> items = office.share("share0").map("items", Integer.class, String.class);
-        Outcome<?> first = run(story, office, tx -> items.put(tx, 1, "x"));
+        Outcome<?> first = story.await(office.hawser().runAsync(withOwnId(office), tx -> items.put(tx, 1, "x")));
 
         Outcome<?> last = first;
         for (int bursts = 0; bursts < heapBytes / 524 && last instanceof Outcome.Committed<?>; bursts++) {
-            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+            IntStream.range(0, 100)
+                    .forEach(call -> office.hawser().runAsync(withOwnId(office), tx -> counter.add(tx, 1)));
             last = run(story, office, tx -> counter.add(tx, 1));
         }
 
@@ -333,18 +335,25 @@ class BoundedMemoryTest {
         assertThat(run(story, office, tx -> counter.add(tx, 1))).isInstanceOf(Outcome.Committed.class);
     }
 
+    /** Only the outcomes of such ids are kept once they have been delivered. */
+    private static TransactionOptions withOwnId(SimulatedClient client) {
+        return TransactionOptions.DEFAULT.withId(client.hawser().newTransactionId());
+    }
+
     @Test
     void aLoadWhoseOutcomesFitForTheirRetentionIsNeverRefused() {
-        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ false)).isInstanceOf(Outcome.Committed.class);
+        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ false, BoundedMemoryTest::withOwnId))
+                .isInstanceOf(Outcome.Committed.class);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-long-outage-fills-the-heaps.md", withExceptions = AssertionError.class)
     void norIsItWhileAnotherGroupIsDown() {
-        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ true)).isInstanceOf(Outcome.Committed.class);
+        assertThat(lastOfASteadyLoad(/* besideALostGroup= */ true, client -> TransactionOptions.DEFAULT))
+                .isInstanceOf(Outcome.Committed.class);
     }
 
-    private static Outcome<?> lastOfASteadyLoad(boolean besideALostGroup) {
+    private static Outcome<?> lastOfASteadyLoad(
+            boolean besideALostGroup, Function<SimulatedClient, TransactionOptions> options) {
         StoreSettings usual = StoreSettings.DEFAULT;
         var story = new Scenario(Shapes.of(
                 Shape.plain(3, 3, 2),
@@ -361,7 +370,8 @@ class BoundedMemoryTest {
 
         Outcome<?> last = run(story, office, tx -> counter.add(tx, 1));
         for (int bursts = 0; bursts < 400 && last instanceof Outcome.Committed<?>; bursts++) {
-            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+            IntStream.range(0, 100)
+                    .forEach(call -> office.hawser().runAsync(options.apply(office), tx -> counter.add(tx, 1)));
             last = run(story, office, tx -> counter.add(tx, 1));
             story.passMillis(250);
         }
@@ -638,7 +648,8 @@ class BoundedMemoryTest {
         SharedCounter counter = office.share("share0").counter("n");
         for (int bursts = 0; run(story, office, tx -> counter.add(tx, 1)) instanceof Outcome.Committed<?>; bursts++) {
             Violation.require(bursts < 500, () -> "the heap does not fill");
-            IntStream.range(0, 100).forEach(call -> office.hawser().runAsync(tx -> counter.add(tx, 1)));
+            IntStream.range(0, 100)
+                    .forEach(call -> office.hawser().runAsync(withOwnId(office), tx -> counter.add(tx, 1)));
         }
 
         for (int restarts = 0; restarts < 8; restarts++) {

@@ -121,6 +121,34 @@ class RecoverTest {
         assertThat(losses.shares()).extracting(ShareEntry::name).containsExactlyElementsOf(story.shares);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTornCommitThatItsPartnerHasForgottenIsAdmittedAndAWholeOneIsNot(boolean isRolledBack) {
+        var story = new Scenario(1, 2, 2);
+        SimulatedClient client = story.connect();
+        story.passMillis(1_100);
+        SimulatedServer second = story.leaderOf(story.shares.get(1));
+        SimulatedDisk snapshot = second.disk().copy();
+        for (List<String> shares : List.of(story.shares, story.shares.subList(0, 1))) {
+            story.await(client.hawser()
+                    .runAsync(tx -> shares.forEach(
+                            share -> client.share(share).counter("n").add(tx, 1))));
+        }
+        story.passMillis(3_000);
+        client.process().kill();
+        if (isRolledBack) {
+            second.swapDisk(snapshot);
+        }
+
+        Losses losses = recover(story, 1, 2).losses();
+
+        assertThat(losses.torn()).isEmpty();
+        assertThat(losses.isEmpty()).isEqualTo(!isRolledBack);
+        assertThat(losses.groups().stream().filter(group -> group.reasons().contains(Losses.UNNAMED_TEARS)))
+                .extracting(Losses.Group::number)
+                .isEqualTo(isRolledBack ? List.of(2) : List.of());
+    }
+
     @Test
     void aRolledBackVolumeThatAWitnessHasOutlivedMakesNoMajority() {
         var story = new Scenario(3, 3, 1);

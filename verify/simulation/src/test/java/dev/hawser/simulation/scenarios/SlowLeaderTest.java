@@ -47,6 +47,8 @@ class SlowLeaderTest {
     void norForAMoment() {
         for (long seed = 1; seed <= 8; seed++) {
             start(Shape.plain(3, 3, 3), seed);
+            // The dip needs checkpoints of some size, and this story has nothing to fill them with but outcomes.
+            writers.all.forEach(Writer::makeIds);
             int calm = slowAServerUntilItHasLostTheLead();
 
             for (int second = 0; second < 8; second++) {

@@ -24,6 +24,7 @@ final class Writer {
     private long longestWaitMicros;
     private int inFlight;
     private boolean stopped;
+    private boolean makesIds;
 
     Writer(Scenario story, List<String> shares) {
         this(story, shares, story.cluster.gateways());
@@ -60,7 +61,8 @@ final class Writer {
     void repeat(TransactionOptions options, Consumer<Transaction> body) {
         long startMicros = timeline.nowMicros();
         inFlight++;
-        client.when(client.hawser().runAsync(options, body), (outcome, failure) -> {
+        TransactionOptions all = makesIds ? options.withId(client.hawser().newTransactionId()) : options;
+        client.when(client.hawser().runAsync(all, body), (outcome, failure) -> {
             inFlight--;
             if (!(outcome instanceof Outcome.Committed<?> committed)) {
                 throw new Violation(client + " did not commit: " + (outcome == null ? failure : outcome));
@@ -73,6 +75,11 @@ final class Writer {
                 repeat(options, body);
             }
         });
+    }
+
+    /** Gives each later transaction an id of the application's, whose outcome the ledgers keep. */
+    void makeIds() {
+        makesIds = true;
     }
 
     void stop() {

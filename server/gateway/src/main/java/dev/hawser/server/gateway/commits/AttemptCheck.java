@@ -35,7 +35,9 @@ final class AttemptCheck {
                 return Routes.unavailable(group);
             }
         }
-        long highestTime = Math.max(attempt.id().birth(), Math.max(attempt.snapshot(), attempt.heardThrough()));
+        long highestTime = Math.max(
+                attempt.id().birth(),
+                Math.max(attempt.snapshot(), attempt.acknowledgement().highestTime()));
         ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
         if (!caller.identity().owns(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");

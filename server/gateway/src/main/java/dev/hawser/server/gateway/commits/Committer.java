@@ -2,6 +2,26 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
+import java.util.BitSet;
 
 /** A session that submits attempts, with its part of the lane's room for them. */
-public record Committer(Caller caller, Budget.Account account) {}
+public final class Committer {
+    /** Those that have been sent an attempt that writes since the session's last {@code Acknowledge}. */
+    final BitSet groupsUsed = new BitSet();
+
+    private final Caller caller;
+    private final Budget.Account account;
+
+    Committer(Caller caller, Budget.Account account) {
+        this.caller = caller;
+        this.account = account;
+    }
+
+    public Caller caller() {
+        return caller;
+    }
+
+    public Budget.Account account() {
+        return account;
+    }
+}

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
@@ -173,8 +174,14 @@ final class InFlight {
                     .toList();
             List<Integer> movedIn =
                     asked instanceof ToGroup.Check check ? check.movedIn() : ((ToGroup.Validate) asked).movedIn();
-            var reads =
-                    new Attempt(whole.id(), whole.number(), whole.rank(), whole.snapshot(), 0, parts, whole.digest());
+            var reads = new Attempt(
+                    whole.id(),
+                    whole.number(),
+                    whole.rank(),
+                    whole.snapshot(),
+                    Acknowledgement.NONE,
+                    parts,
+                    whole.digest());
             return parts.isEmpty() ? null : new ToGroup.Recheck(lane, denier, reads, movedIn);
         }
 

@@ -122,7 +122,7 @@ final class Split {
             // No view need have waited for a mere witness, so the snapshot may lie beyond all its times.
             long snapshot = parts.stream().allMatch(Part::isEmpty) && groups.size() > 1 ? 0 : whole.snapshot();
             var own = new Attempt(
-                    whole.id(), whole.number(), rank, snapshot, whole.heardThrough(), parts, whole.digest());
+                    whole.id(), whole.number(), rank, snapshot, whole.acknowledgement(), parts, whole.digest());
             Message message = readOnly
                     ? new ToGroup.Check(lane, own, movedInto(group))
                     : new ToGroup.Validate(

@@ -110,6 +110,10 @@ final class Session implements Caller {
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
+        } else if (message instanceof ToGateway.Acknowledge last) {
+            if (origins.admit(last.id())) {
+                services.commits().acknowledge(committer, last);
+            }
         } else if (message instanceof ToGateway.Probe probe) {
             announcedSilenceMicros = 0;
             frames.probed(probe.number());

@@ -109,7 +109,10 @@ final class AttemptScheduler {
         request.othersVotes = votes;
         if (votes.isDenied()) {
             votingLast.remove(id);
-            batcher.log(new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)), Haste.LINGER, answering(request));
+            batcher.log(
+                    new Command.Deny(request.attempt, Denial.of(Denial.Reason.ABANDONED)),
+                    Haste.LINGER,
+                    answering(request));
         } else if (votes.proposalOfAllBut(context.group(), request.groups) > 0) {
             stopAwaitingVotes(request);
         }
@@ -252,7 +255,7 @@ final class AttemptScheduler {
                 : state.moves().absenceIn(request.attempt);
         Obstacle hopeless = absence != null ? absence : effort.excessOf(request.attempt);
         if (hopeless != null) {
-            batcher.log(new Command.Deny(request.id, hopeless.denial()), Haste.NEXT, answering(request));
+            batcher.log(new Command.Deny(request.attempt, hopeless.denial()), Haste.NEXT, answering(request));
             return;
         }
         Command.Validate command =
@@ -291,7 +294,7 @@ final class AttemptScheduler {
             answer(request, stale);
             if (request.hasPartners()) {
                 // A partner that misses this no would otherwise hold its views until the attempt was given up as lost.
-                batcher.log(new Command.Deny(request.id, stale.denial()), Haste.LINGER, Batcher.Callback.NONE);
+                batcher.log(new Command.Deny(request.attempt, stale.denial()), Haste.LINGER, Batcher.Callback.NONE);
             }
             return true;
         }
@@ -302,7 +305,7 @@ final class AttemptScheduler {
         if (olderTurn.passing() && mayWait(request)) {
             waiting.add(request);
         } else {
-            batcher.log(new Command.Deny(request.id, olderTurn.denial()), Haste.LINGER, answering(request));
+            batcher.log(new Command.Deny(request.attempt, olderTurn.denial()), Haste.LINGER, answering(request));
         }
         return true;
     }

@@ -19,10 +19,14 @@ final class Forgetting {
     /** Each advance of the logged ages loses up to two periods, so they are not advanced in every one. */
     private static final int PERIODS_PER_ADVANCE = 8;
 
+    /** A delivered commit across groups is kept for about so long. */
+    private static final int TICKS_PER_QUESTION = 10;
+
     private final GroupContext context;
     private final GroupState state;
     private final Replica replica;
     private final Map<Integer, ToGroup.Aged> agedByServer = new HashMap<>();
+    private int ticks;
 
     Forgetting(GroupContext context, GroupState state, Replica replica) {
         this.context = context;
@@ -38,6 +42,18 @@ final class Forgetting {
         return passedMicros >= PERIODS_PER_ADVANCE * context.settings().agingPeriodMicros()
                 ? Optional.of(new Command.Age(clockMicros, passedMicros, state.settled()))
                 : Optional.empty();
+    }
+
+    /** Is called at each tick. The group asks itself like any other, as the ledger does not know its number. */
+    void askPartners() {
+        if (++ticks % TICKS_PER_QUESTION == 0) {
+            state.awaitedPartners()
+                    .forEach(group -> context.sendToGroup(group, new ToGroup.AskDecided(context.group())));
+        }
+    }
+
+    void onAsked(ToGroup.AskDecided ask) {
+        context.sendToGroup(ask.group(), new ToGroup.HasDecided(state.decidedWith(ask.group(), context.group())));
     }
 
     /** Takes the time after which a move still needs the deletes. */

@@ -66,7 +66,7 @@ final class Histories {
         var id = AttemptId.of(validate.attempt());
         if (state.voteOn(id) == null && !batcher.isFull()) {
             batcher.log(
-                    new Command.Deny(id, Denial.of(Denial.Reason.ABANDONED)),
+                    new Command.Deny(validate.attempt(), Denial.of(Denial.Reason.ABANDONED)),
                     Haste.NEXT,
                     vote -> exchange.onOwnVote(id, validate.groups(), Objects.requireNonNull(vote)));
         }

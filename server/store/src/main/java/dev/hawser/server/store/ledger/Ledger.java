@@ -2,26 +2,35 @@ package dev.hawser.server.store.ledger;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one group has finally said of each id: its commits, denials, fences and adoptions.
  *
- * <p>An id born below the floor can no longer commit, which is what makes it safe to forget its denials. A commit is
- * forgotten once it lies below the floor and its sender has acknowledged it, or else once it lies below the long floor.
- * Acknowledgements come from the process that minted the id, so they do not count for the commit of an adopter.
+ * <p>An id that has {@linkplain #hasExpired expired} can no longer commit, which is what makes it safe to forget its verdicts. Most ids
+ * are the library's, and expire as soon as their outcomes have been delivered: see {@link LibraryIds}.
+ *
+ * <p>All other verdicts are kept by time, in an {@link OriginLog}: those on the application's ids, and all on an id that was fenced or
+ * adopted before its acknowledgement came. Such a commit is forgotten once it lies below the floor and its sender has acknowledged it, or else
+ * once it lies below the long floor. Acknowledgements come from the process that minted the id, so they do not count for an adopter.
  *
  * <p>A <em>wide fence</em> shuts all the ids that one owner had by some birth. It is one number for each owner, so ids can be resolved
  * when there is no memory left for a record of each.
@@ -31,14 +40,25 @@ public final class Ledger {
     private static final int BYTES_PER_WIDE_FENCE = 80;
 
     private final Map<Origin, OriginLog> logs = new HashMap<>();
+    private final LibraryIds libraryIds = new LibraryIds();
     private final Map<Long, Long> fencedThroughByOwner = new TreeMap<>();
     private long fencedThrough;
     private long floor;
     private long longFloor;
     private long heldBytes;
 
-    public long floor() {
-        return floor;
+    /** Tells whether the id's verdicts may have been forgotten. That is final, and no attempt of the id passes any more. */
+    public boolean hasExpired(TxId id) {
+        return id.birth() < floor || (libraryIds.isDelivered(id) && !isFencedOrAdopted(id));
+    }
+
+    private boolean isFencedOrAdopted(TxId id) {
+        for (Verdict verdict : loggedVerdictsOn(id)) {
+            if (verdict.kind() == Verdict.Kind.FENCED) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the highest birth among the ids that were ever to be fenced or adopted here. */
@@ -48,7 +68,7 @@ public final class Ledger {
 
     /** Returns about how much of the heap it takes. */
     public long heldBytes() {
-        return heldBytes + (long) BYTES_PER_WIDE_FENCE * fencedThroughByOwner.size();
+        return heldBytes + libraryIds.heldBytes() + (long) BYTES_PER_WIDE_FENCE * fencedThroughByOwner.size();
     }
 
     /**
@@ -65,7 +85,7 @@ public final class Ledger {
             }
         }
         // This comes before the noes: a fence can outlive the record of the commit that it found.
-        if (attempt.id().birth() < floor) {
+        if (hasExpired(attempt.id())) {
             return new Vote.Expired();
         }
         Denial.Reason reason = isBehindWideFence(attempt.id()) ? Denial.Reason.FENCED : null;
@@ -121,39 +141,74 @@ public final class Ledger {
 
     /** Goes through the remembered commits across groups that are later than the time, in no particular order. */
     public void forEachSharedCommitAfter(long time, Consumer<SharedCommit> action) {
+        BiConsumer<TxId, Verdict> ifShared = (id, verdict) -> {
+            if (!verdict.groups().isEmpty() && verdict.detail() > time) {
+                action.accept(new SharedCommit(id, verdict.detail(), verdict.groups()));
+            }
+        };
+        libraryIds.forEachVerdict(ifShared);
         logs.forEach((origin, log) -> log.freeze(origin).stream()
                 .flatMap(piece -> piece.blocks().stream())
                 .filter(block -> block.newestCommit > time)
-                .forEach(block -> block.forEachVerdict(verdict -> {
-                    if (!verdict.groups().isEmpty() && verdict.detail() > time) {
-                        var id = new TxId(origin.owner(), origin.number(), verdict.birth());
-                        action.accept(new SharedCommit(id, verdict.detail(), verdict.groups()));
-                    }
-                })));
+                .forEach(block ->
+                        block.forEachVerdict(verdict -> ifShared.accept(origin.idBornAt(verdict.birth()), verdict))));
+    }
+
+    /** Takes the acknowledgement of an attempt with this id, before the verdict on that is recorded. */
+    public void acknowledge(TxId id, Acknowledgement acknowledgement) {
+        if (acknowledgement instanceof Acknowledgement.Delivered delivered) {
+            libraryIds.acknowledge(id, delivered);
+        }
+    }
+
+    /** Takes a group's word, and forgets the delivered commits that have waited only for that. */
+    public void recordPartner(Decided word) {
+        libraryIds.partners.record(word);
+    }
+
+    /** Returns the groups for whose word a delivered commit waits. */
+    public NavigableSet<Integer> awaitedPartners() {
+        return libraryIds.partners.awaited();
+    }
+
+    /** Returns the latest word of each group, by which commits with it may have been forgotten. */
+    public Collection<Decided> partnersWords() {
+        return libraryIds.partners.words();
+    }
+
+    /** Is called for a cluster that has been recovered, whose groups may lack the places that those words name. */
+    public void forgetPartnersWords() {
+        libraryIds.partners.forgetWords();
     }
 
     /** Records a commit on which these groups have voted. */
-    public void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups) {
+    public void recordCommit(AttemptId attempt, Acknowledgement acknowledgement, long time, List<Integer> groups) {
         List<Integer> kept = groups.size() > 1 ? groups : List.of();
         var verdict = new Verdict(
                 Verdict.Kind.COMMITTED, attempt.id().birth(), attempt.number(), time, attempt.digest(), kept);
-        add(attempt.id(), verdict).acknowledge(heardThrough);
+        acknowledge(attempt.id(), acknowledgement);
+        if (!keepUntilDelivered(attempt.id(), verdict)) {
+            add(attempt.id(), verdict)
+                    .acknowledge(acknowledgement instanceof Acknowledgement.HeardThrough heard ? heard.time() : 0);
+        }
     }
 
     public void recordDenial(AttemptId attempt, Denial.Reason reason) {
-        add(
-                attempt.id(),
-                new Verdict(
-                        Verdict.Kind.DENIED,
-                        attempt.id().birth(),
-                        attempt.number(),
-                        reason.ordinal(),
-                        attempt.digest()));
+        var verdict = new Verdict(
+                Verdict.Kind.DENIED, attempt.id().birth(), attempt.number(), reason.ordinal(), attempt.digest());
+        if (!keepUntilDelivered(attempt.id(), verdict)) {
+            add(attempt.id(), verdict);
+        }
+    }
+
+    /** A fence keeps its id from expiring. So a commit that was prepared before it must stay as long, or it would be taken for none. */
+    private boolean keepUntilDelivered(TxId id, Verdict verdict) {
+        return !verdict.isAdopters() && !isFencedOrAdopted(id) && libraryIds.add(id, verdict);
     }
 
     public void recordFence(TxId id) {
         fencedThrough = Math.max(fencedThrough, id.birth());
-        boolean alreadyShut = id.birth() < floor
+        boolean alreadyShut = hasExpired(id)
                 || isBehindWideFence(id)
                 || verdictsOn(id).stream().anyMatch(Verdict::shutsTheId);
         if (!alreadyShut) {
@@ -175,7 +230,7 @@ public final class Ledger {
     /** Gives the id to the adopter, if nothing but denials has been recorded of it. */
     public void recordAdoption(TxId id, long adopter) {
         fencedThrough = Math.max(fencedThrough, id.birth());
-        if (id.birth() >= floor
+        if (!hasExpired(id)
                 && !isBehindWideFence(id)
                 && verdictsOn(id).stream().allMatch(verdict -> verdict.kind() == Verdict.Kind.DENIED)) {
             add(id, new Verdict(Verdict.Kind.FENCED, id.birth(), 0, adopter));
@@ -196,6 +251,7 @@ public final class Ledger {
             floor = Math.max(floor, newFloor);
             longFloor = Math.max(longFloor, newLongFloor);
             fencedThroughByOwner.values().removeIf(birth -> birth < floor);
+            libraryIds.forget(floor, longFloor);
             logs.values().removeIf(log -> log.forget(floor, longFloor));
             heldBytes = logs.values().stream().mapToLong(OriginLog::heldBytes).sum();
         }
@@ -253,7 +309,27 @@ public final class Ledger {
         }
     }
 
+    /** Freezes the part that {@link #chunks} leaves out, which the checkpoints of folder format 5 lack. */
+    public Iterator<byte[]> chunksOfLibraryIds(int chunkBytes) {
+        return libraryIds.chunks(chunkBytes);
+    }
+
+    public void loadLibraryIds(ByteReader chunk) {
+        libraryIds.load(chunk);
+    }
+
     private List<Verdict> verdictsOn(TxId id) {
+        List<Verdict> logged = loggedVerdictsOn(id);
+        Verdict undelivered = libraryIds.verdictOn(id);
+        if (undelivered == null) {
+            return logged;
+        }
+        List<Verdict> all = new ArrayList<>(logged);
+        all.add(undelivered);
+        return all;
+    }
+
+    private List<Verdict> loggedVerdictsOn(TxId id) {
         OriginLog log = logs.get(Origin.of(id));
         if (log == null) {
             return List.of();

@@ -7,4 +7,8 @@ record Origin(long owner, long number) {
     static Origin of(TxId id) {
         return new Origin(id.owner(), id.origin());
     }
+
+    TxId idBornAt(long birth) {
+        return new TxId(owner, number, birth);
+    }
 }

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.ledger;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import java.util.List;
 
@@ -24,6 +26,26 @@ record Verdict(Kind kind, long birth, int attempt, long detail, int digest, List
         COMMITTED,
         DENIED,
         FENCED
+    }
+
+    /** Writes all but its birth. */
+    void write(ByteWriter out) {
+        out.writeEnum(kind).writeVarint(attempt).writeVarint(detail).writeFixed32(digest);
+        out.writeInts(groups);
+    }
+
+    static Verdict read(long birth, ByteReader in) {
+        return new Verdict(
+                in.readEnum(Kind.values()),
+                birth,
+                in.readInt(),
+                in.readVarint(),
+                in.readFixed32(),
+                in.readList(ByteReader::readInt));
+    }
+
+    boolean isCommit() {
+        return kind == Kind.COMMITTED;
     }
 
     boolean isAdoption() {

@@ -3,11 +3,13 @@ package dev.hawser.server.store.log;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Decided;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
 import java.util.ArrayList;
@@ -46,17 +48,15 @@ public sealed interface Command {
         }
     }
 
-    /**
-     * An attempt has committed at once, and made these entries.
-     *
-     * @param heardThrough see {@link Attempt#heardThrough}
-     */
-    record Committed(AttemptId attempt, long time, long heardThrough, List<Integer> groups, Entries entries)
+    /** An attempt has committed at once, and made these entries. */
+    record Committed(
+            AttemptId attempt, long time, Acknowledgement acknowledgement, List<Integer> groups, Entries entries)
             implements Command {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(100));
-            out.writeVarint(time).writeVarint(heardThrough).writeInts(groups).writeSlice(entries.bytes());
+            acknowledgement.write(out.writeVarint(time));
+            out.writeInts(groups).writeSlice(entries.bytes());
         }
     }
 
@@ -78,11 +78,21 @@ public sealed interface Command {
     }
 
     /** Votes no on an attempt, unless the group has already voted. */
-    record Deny(AttemptId attempt, Denial denial) implements Command {
+    record Deny(AttemptId attempt, Denial denial, Acknowledgement acknowledgement) implements Command {
+        public Deny(AttemptId attempt, Denial denial) {
+            this(attempt, denial, Acknowledgement.NONE);
+        }
+
+        /** It takes the attempt's acknowledgement along, or a sender whose attempts are all denied would never have one logged. */
+        public Deny(Attempt attempt, Denial denial) {
+            this(AttemptId.of(attempt), denial, attempt.acknowledgement());
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(2));
+            attempt.write(out.writeByte(111));
             denial.write(out);
+            acknowledgement.write(out);
         }
     }
 
@@ -166,6 +176,23 @@ public sealed interface Command {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(7).writeVarint(floor).writeVarint(longFloor).writeVarint(deletesThrough);
+        }
+    }
+
+    /** Notes an acknowledgement for the id's origin that has come without an attempt. */
+    record Acknowledge(TxId id, Acknowledgement acknowledgement) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(112));
+            acknowledgement.write(out);
+        }
+    }
+
+    /** Notes how far a partner has decided, so that the ledger can forget the delivered commits that it shares with it. */
+    record NotePartner(Decided word) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            word.write(out.writeByte(110));
         }
     }
 
@@ -315,11 +342,14 @@ public sealed interface Command {
                 new Committed(
                         AttemptId.read(in),
                         in.readVarint(),
-                        in.readVarint(),
+                        Acknowledgement.read(in),
                         in.readList(ByteReader::readInt),
                         new Entries(in.readSlice()));
             case 101 -> new Prepare(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint());
             case 102 -> new Reach(in.readVarint());
+            case 110 -> new NotePartner(Decided.read(in));
+            case 112 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));
+            case 111 -> new Deny(AttemptId.read(in), Denial.read(in), Acknowledgement.read(in));
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -103,10 +103,12 @@ public final class Applier {
             return apply(committed);
         } else if (command instanceof Command.Prepare prepare) {
             var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal());
+            state.ledger.acknowledge(prepare.attempt().id(), prepare.attempt().acknowledgement());
             notePartners(prepare.groups());
             state.undecided.add(prepared);
             return prepared.vote();
         } else if (command instanceof Command.Deny deny) {
+            state.ledger.acknowledge(deny.attempt().id(), deny.acknowledgement());
             Vote earlier = state.voteOn(deny.attempt());
             return earlier != null ? earlier : deny(deny.attempt(), deny.denial());
         } else if (command instanceof Command.BeginEra era) {
@@ -130,6 +132,10 @@ public final class Applier {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
             state.ages.forgetBefore(forget.longFloor());
+        } else if (command instanceof Command.Acknowledge last) {
+            state.ledger.acknowledge(last.id(), last.acknowledgement());
+        } else if (command instanceof Command.NotePartner note) {
+            state.ledger.recordPartner(note.word());
         } else if (command instanceof Command.Age age) {
             if (age.clockMicros() == state.ages.clockMicros()) {
                 state.ages.advance(age.byMicros(), age.settled());
@@ -168,7 +174,7 @@ public final class Applier {
             feed.writeRaw(entries.array(), entries.offset(), entries.length());
         }
         notePartners(commit.groups());
-        state.recordCommit(commit.attempt(), commit.heardThrough(), time, commit.groups());
+        state.recordCommit(commit.attempt(), commit.acknowledgement(), time, commit.groups());
         return new Vote.Committed(time);
     }
 

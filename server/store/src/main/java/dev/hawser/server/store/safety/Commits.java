@@ -89,7 +89,7 @@ final class Commits {
     void commit(Attempt attempt, long time, List<Integer> groups) {
         view.last = time;
         publish(attempt, time, (part, entry) -> makeWrites(attempt, part, time, entry));
-        view.recordCommit(AttemptId.of(attempt), attempt.heardThrough(), time, groups);
+        view.recordCommit(AttemptId.of(attempt), attempt.acknowledgement(), time, groups);
     }
 
     private void commitPrepared(AttemptId id, long time) {
@@ -112,7 +112,7 @@ final class Commits {
                 liftDoubt(attempt, entry);
             }
         });
-        view.recordCommit(id, attempt.heardThrough(), time, prepared.groups());
+        view.recordCommit(id, attempt.acknowledgement(), time, prepared.groups());
     }
 
     private void raise(AttemptId id, long time) {

@@ -2,6 +2,7 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
@@ -98,7 +99,7 @@ final class DecidedState extends GroupView {
     }
 
     @Override
-    void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups) {
+    void recordCommit(AttemptId attempt, Acknowledgement acknowledgement, long time, List<Integer> groups) {
         noteAllAttemptsOf(attempt.id());
     }
 

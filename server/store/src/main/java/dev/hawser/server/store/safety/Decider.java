@@ -160,7 +160,7 @@ public final class Decider {
                 log(new Command.Prepare(command.groups(), attempt, yes.proposal()));
             } else if (vote instanceof Vote.No no && needsRecord(command, no.denial())) {
                 decided.noteVote(id);
-                log(new Command.Deny(id, Denial.of(no.denial().reason())));
+                log(new Command.Deny(attempt, Denial.of(no.denial().reason())));
             }
             return vote;
         }
@@ -171,7 +171,7 @@ public final class Decider {
             commits.commit(attempt, time, command.groups());
             if (entries.size() <= FeedStep.MAX_BYTES) {
                 var made = new Entries(entries.toSlice());
-                log(new Command.Committed(id, time, attempt.heardThrough(), command.groups(), made));
+                log(new Command.Committed(id, time, attempt.acknowledgement(), command.groups(), made));
             } else {
                 // A place can move a whole list. Those changes would not fit into the log, but the writes do.
                 log(new Command.Prepare(command.groups(), attempt, time));

@@ -32,7 +32,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         SHARE,
         PLACE,
         SHARE_IN_TRANSIT,
-        READ_ONLY
+        READ_ONLY,
+        LIBRARY_IDS
     }
 
     private interface Chunks {
@@ -71,6 +72,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prefix(Kind.PREPARED),
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
+        add(prefix(Kind.LIBRARY_IDS), state.ledger.chunksOfLibraryIds(chunkBytes));
         state.shares.forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
         state.moves.inTransit.forEach(
                 (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
@@ -118,6 +120,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
             case READ_ONLY -> state.readOnly = ReadOnly.read(in);
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);
+            case LIBRARY_IDS -> state.ledger.loadLibraryIds(in);
             case SHARE -> state.shareToWrite(in.readInt()).load(in);
             case PLACE -> state.moves.places.put(in.readInt(), Moves.Place.read(in));
             case SHARE_IN_TRANSIT ->

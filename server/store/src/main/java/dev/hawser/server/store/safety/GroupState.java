@@ -1,6 +1,7 @@
 package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.objects.TxId;
@@ -9,6 +10,7 @@ import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
+import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Eras;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.Question;
@@ -19,6 +21,8 @@ import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +135,29 @@ public final class GroupState extends GroupView {
         return undecided.belowAll(last);
     }
 
+    /** Returns this group's word to a partner on the attempts that they share. */
+    public Decided decidedWith(int partner, int group) {
+        long through = last;
+        NavigableSet<TxId> parked = new TreeSet<>();
+        for (Prepared prepared : undecided.all()) {
+            // A group never asks itself for a vote.
+            if (partner == group || !prepared.groups().contains(partner)) {
+                continue;
+            }
+            if (prepared.isParked() && parked.size() < Decided.MAX_PARKED) {
+                parked.add(prepared.id().id());
+            } else {
+                through = Math.min(through, prepared.proposal() - 1);
+            }
+        }
+        return new Decided(new Bookmark(group, eras.at(index), index), through, parked);
+    }
+
+    /** See {@link Ledger#awaitedPartners}. */
+    public NavigableSet<Integer> awaitedPartners() {
+        return ledger.awaitedPartners();
+    }
+
     /** Returns the highest group that this one has shared an attempt or a move with. */
     public int highestPartner() {
         return highestPartner;
@@ -192,8 +219,8 @@ public final class GroupState extends GroupView {
     }
 
     @Override
-    void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups) {
-        ledger.recordCommit(attempt, heardThrough, time, groups);
+    void recordCommit(AttemptId attempt, Acknowledgement acknowledgement, long time, List<Integer> groups) {
+        ledger.recordCommit(attempt, acknowledgement, time, groups);
     }
 
     @Override
@@ -273,7 +300,7 @@ public final class GroupState extends GroupView {
             finding = ToLane.Finding.COMMITTED;
         } else if (undecided.hasAttemptOf(id)) {
             finding = ToLane.Finding.UNDECIDED;
-        } else if (id.birth() < ledger.floor()) {
+        } else if (ledger.hasExpired(id)) {
             finding = ToLane.Finding.EXPIRED;
         } else {
             finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
@@ -292,7 +319,7 @@ public final class GroupState extends GroupView {
         ToLane.Finding finding;
         if (undecided.hasAttemptOf(attempt.id())) {
             finding = ToLane.Finding.UNDECIDED;
-        } else if (attempt.id().birth() < ledger.floor()) {
+        } else if (ledger.hasExpired(attempt.id())) {
             finding = ToLane.Finding.EXPIRED;
         } else {
             finding = othersTime > 0 ? ToLane.Finding.OTHER_WORK : ToLane.Finding.NOTHING;

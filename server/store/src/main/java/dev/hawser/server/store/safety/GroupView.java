@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
@@ -25,7 +26,7 @@ public abstract sealed class GroupView permits GroupState, DecidedState {
     /** Returns the part of it that the log has made. */
     abstract GroupState applied();
 
-    abstract void recordCommit(AttemptId attempt, long heardThrough, long time, List<Integer> groups);
+    abstract void recordCommit(AttemptId attempt, Acknowledgement acknowledgement, long time, List<Integer> groups);
 
     abstract void recordDenial(AttemptId attempt, Denial.Reason reason);
 }

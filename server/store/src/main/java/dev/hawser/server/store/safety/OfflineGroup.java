@@ -105,6 +105,7 @@ public final class OfflineGroup implements SealedLog.Player {
         state.deletionVersion = 0;
         // The new cluster numbers its sets of stores afresh.
         state.storeSetVersion = 0;
+        state.ledger.forgetPartnersWords();
         state.pastForces.finish();
     }
 

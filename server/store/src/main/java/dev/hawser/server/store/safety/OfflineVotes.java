@@ -3,6 +3,8 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Tally;
 import dev.hawser.server.store.log.Command;
@@ -14,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Decides the prepared attempts of all groups during a recovery, and finds the commits that not all their groups have.
@@ -82,6 +85,27 @@ public final class OfflineVotes {
         return dropped;
     }
 
+    /**
+     * Returns the groups that lack what they had told a partner that they had decided. The partner has forgotten commits on that word,
+     * so some may be torn that {@link #findTorn} cannot name.
+     */
+    public Set<Integer> findUnnamedTears() {
+        Set<Integer> lacking = new TreeSet<>();
+        for (OfflineGroup group : groups.values()) {
+            for (Decided word : group.state.ledger.partnersWords()) {
+                Bookmark at = word.at();
+                OfflineGroup speaker = groups.get(at.group());
+                if (speaker == null || speaker.state.lacks(at)) {
+                    lacking.add(at.group());
+                    if (speaker != null && speaker.state.eras().at(speaker.index()) != at.era()) {
+                        speaker.distrustTimes();
+                    }
+                }
+            }
+        }
+        return lacking;
+    }
+
     /** Returns the remembered commits that some of their groups lack, by time. Nothing may be undecided. */
     public List<Unshared> findTorn() {
         long completeThrough = groups.values().stream()
@@ -106,12 +130,12 @@ public final class OfflineVotes {
                 .toList();
     }
 
-    /** An id that was born below a group's floor can no longer commit there, so its commit has been applied and forgotten. */
+    /** An id that has expired in a group can no longer commit there, so its commit has been applied and forgotten. */
     private boolean lacks(int number, TxId id, long time) {
         OfflineGroup group = groups.get(number);
         return group == null
                 || (time > group.completeThrough()
-                        && id.birth() >= group.state.ledger.floor()
+                        && !group.state.ledger.hasExpired(id)
                         && group.state.ledger.commitTimeOf(id) == 0);
     }
 

@@ -91,7 +91,7 @@ public final class Validator {
                 attempt.number(),
                 attempt.rank(),
                 attempt.snapshot(),
-                attempt.heardThrough(),
+                attempt.acknowledgement(),
                 parts,
                 attempt.digest()));
     }

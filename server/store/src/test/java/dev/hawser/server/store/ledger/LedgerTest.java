@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
@@ -60,7 +61,7 @@ class LedgerTest {
         List<Integer> all = IntStream.rangeClosed(1, 256).boxed().toList();
         List<List<Integer>> kinds = List.of(List.of(7), List.of(2, 200), all);
         for (int birth = 1; birth <= 3_000; birth++) {
-            ledger.recordCommit(new AttemptId(id(birth), 1), 0, birth + 20, kinds.get(birth % 3));
+            ledger.recordCommit(new AttemptId(id(birth), 1), Acknowledgement.NONE, birth + 20, kinds.get(birth % 3));
         }
         var restored = new Ledger();
         var bytes = new AtomicLong();
@@ -108,7 +109,11 @@ class LedgerTest {
         for (long birth = 1; birth <= 1_000; birth++) {
             boolean adopted = birth == 10 || birth == 999;
             int number = adopted ? Attempt.ADOPTED_BASE + 1 : 1;
-            ledger.recordCommit(new AttemptId(id(birth), number), adopted ? 0 : 5_000, birth + 20, List.of(1));
+            ledger.recordCommit(
+                    new AttemptId(id(birth), number),
+                    new Acknowledgement.HeardThrough(adopted ? 0 : 5_000),
+                    birth + 20,
+                    List.of(1));
         }
 
         ledger.raiseFloors(10_000, 0);
@@ -224,7 +229,8 @@ class LedgerTest {
     }
 
     private void commit(long birth, long time, long heardThrough) {
-        ledger.recordCommit(new AttemptId(id(birth), 1), heardThrough, time, List.of(1));
+        ledger.recordCommit(
+                new AttemptId(id(birth), 1), new Acknowledgement.HeardThrough(heardThrough), time, List.of(1));
     }
 
     private static TxId id(long birth) {

@@ -1,0 +1,203 @@
+package dev.hawser.server.store.ledger;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Acknowledgement;
+import dev.hawser.kernel.commit.Acknowledgement.Births;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.Decided;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the ledger for ids that the library made. It keeps one verdict on an id, and only until an {@link Acknowledgement} says that the
+ * outcome has been delivered. What remains then is the range of delivered births, in which no attempt passes any more.
+ *
+ * <p>An origin has one range, and one more for each unknown outcome or long call that lies between delivered ones. A range outlives its
+ * connection, and goes only when the ledger's floor has passed it.
+ */
+final class LibraryIds {
+    private static final int BYTES_PER_ORIGIN = 256;
+    private static final int BYTES_PER_RANGE = 88;
+    private static final int BYTES_PER_VERDICT = 112;
+
+    /** The kinds of item in a checkpoint. */
+    private enum Item {
+        ORIGIN,
+        RANGE,
+        VERDICT,
+        WORD,
+        SHARED_COMMIT
+    }
+
+    private static final class OfOrigin {
+        final BirthRanges delivered = new BirthRanges();
+        final VerdictsByBirth verdicts = new VerdictsByBirth();
+
+        long heldBytes() {
+            return BYTES_PER_ORIGIN
+                    + (long) BYTES_PER_RANGE * Math.max(0, delivered.count() - 1)
+                    + (long) BYTES_PER_VERDICT * verdicts.size();
+        }
+    }
+
+    final Partners partners = new Partners();
+
+    private final Map<Origin, OfOrigin> origins = new HashMap<>();
+    private long heldBytes;
+
+    long heldBytes() {
+        return heldBytes + partners.heldBytes();
+    }
+
+    boolean isDelivered(TxId id) {
+        OfOrigin origin = origins.get(Origin.of(id));
+        return origin != null && origin.delivered.contains(id.birth());
+    }
+
+    /** Returns the id's commit, or else the denial of its latest attempt, or null. */
+    @Nullable
+    Verdict verdictOn(TxId id) {
+        OfOrigin origin = origins.get(Origin.of(id));
+        Verdict verdict = origin == null ? null : origin.verdicts.get(id.birth());
+        return verdict != null ? verdict : partners.commitOf(id);
+    }
+
+    /** Takes an acknowledgement, which also shows that the origin is the library's. */
+    void acknowledge(TxId id, Acknowledgement.Delivered acknowledgement) {
+        OfOrigin origin = originOf(id);
+        heldBytes -= origin.heldBytes();
+        for (Births range : acknowledgement.ranges()) {
+            long newFrom = origin.delivered.endOfRangeAt(range.from());
+            if (newFrom < range.to()) {
+                origin.delivered.add(range.from(), range.to());
+                origin.verdicts.removeIf(newFrom, range.to(), verdict -> {
+                    if (!verdict.groups().isEmpty()) {
+                        partners.keepIfNeeded(Origin.of(id).idBornAt(verdict.birth()), verdict);
+                    }
+                    return true;
+                });
+            }
+        }
+        heldBytes += origin.heldBytes();
+    }
+
+    /** Takes a commit or a denial, unless the origin is not known to be the library's or the id has committed before. Tells whether it did. */
+    boolean add(TxId id, Verdict verdict) {
+        OfOrigin origin = origins.get(Origin.of(id));
+        if (origin == null || partners.commitOf(id) != null) {
+            return false;
+        }
+        if (origin.delivered.contains(id.birth())) {
+            // The group has had the attempt prepared since before the acknowledgement.
+            partners.keepIfNeeded(id, verdict);
+            return true;
+        }
+        Verdict earlier = origin.verdicts.get(id.birth());
+        if (earlier == null) {
+            origin.verdicts.put(verdict);
+            heldBytes += BYTES_PER_VERDICT;
+        } else if (earlier.isCommit()) {
+            return false;
+        } else if (verdict.isCommit() || verdict.attempt() > earlier.attempt()) {
+            origin.verdicts.put(verdict);
+        }
+        return true;
+    }
+
+    /** A commit that is still here has not been delivered, so it stays until the long floor has passed it too. */
+    void forget(long floor, long longFloor) {
+        partners.forgetBelow(floor);
+        origins.values().removeIf(origin -> {
+            origin.delivered.forgetBelow(floor);
+            origin.verdicts.removeIf(0, floor, verdict -> !verdict.isCommit() || verdict.detail() < longFloor);
+            return origin.delivered.count() == 0 && origin.verdicts.size() == 0;
+        });
+        heldBytes = origins.values().stream().mapToLong(OfOrigin::heldBytes).sum();
+    }
+
+    void forEachVerdict(BiConsumer<TxId, Verdict> action) {
+        origins.forEach((name, origin) ->
+                origin.verdicts.forEach(verdict -> action.accept(name.idBornAt(verdict.birth()), verdict)));
+        partners.commits().forEach(action);
+    }
+
+    /** Freezes it. Any thread may then encode it. */
+    Iterator<byte[]> chunks(int chunkBytes) {
+        Deque<Consumer<ByteWriter>> items = new ArrayDeque<>();
+        origins.forEach((name, origin) -> {
+            items.add(out -> name.idBornAt(0).write(out.writeEnum(Item.ORIGIN)));
+            for (Births range : origin.delivered.toList()) {
+                items.add(out -> {
+                    name.idBornAt(range.from()).write(out.writeEnum(Item.RANGE));
+                    out.writeVarint(range.to());
+                });
+            }
+            origin.verdicts.forEach(verdict -> items.add(item(Item.VERDICT, name.idBornAt(verdict.birth()), verdict)));
+        });
+        partners.words().forEach(word -> items.add(out -> word.write(out.writeEnum(Item.WORD))));
+        partners.commits().forEach((id, commit) -> items.add(item(Item.SHARED_COMMIT, id, commit)));
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return !items.isEmpty();
+            }
+
+            @Override
+            public byte[] next() {
+                var out = new ByteWriter();
+                do {
+                    items.remove().accept(out);
+                } while (!items.isEmpty() && out.size() < chunkBytes);
+                return out.toArray();
+            }
+        };
+    }
+
+    private static Consumer<ByteWriter> item(Item kind, TxId id, Verdict verdict) {
+        return out -> {
+            id.write(out.writeEnum(kind));
+            verdict.write(out);
+        };
+    }
+
+    /** Adds a chunk that {@link #chunks} made. */
+    void load(ByteReader chunk) {
+        while (chunk.hasMore()) {
+            Item item = chunk.readEnum(Item.values());
+            if (item == Item.WORD) {
+                partners.record(Decided.read(chunk));
+                continue;
+            }
+            TxId id = TxId.read(chunk);
+            if (item == Item.SHARED_COMMIT) {
+                partners.keepIfNeeded(id, Verdict.read(id.birth(), chunk));
+            } else if (item == Item.VERDICT) {
+                add(id, Verdict.read(id.birth(), chunk));
+            } else {
+                OfOrigin origin = originOf(id);
+                if (item == Item.RANGE) {
+                    heldBytes -= origin.heldBytes();
+                    origin.delivered.add(id.birth(), chunk.readVarint());
+                    heldBytes += origin.heldBytes();
+                }
+            }
+        }
+    }
+
+    private OfOrigin originOf(TxId id) {
+        OfOrigin origin = origins.get(Origin.of(id));
+        if (origin == null) {
+            origin = new OfOrigin();
+            origins.put(Origin.of(id), origin);
+            heldBytes += origin.heldBytes();
+        }
+        return origin;
+    }
+}
