@@ -11,7 +11,7 @@ A lagging view was made by having another connection commit during a body's firs
 | A constructor that rebuilds and normalises a nested record | [Fixed](bugs/a-constructor-changes-a-nested-identity.md) |
 | A guard on a field that a constructor works out | [Fixed](bugs/a-guard-on-a-derived-field.md) |
 | JSON in an update, a dictionary with the library's mark, `discard`, and a nested guard with a shape | [Fixed](bugs/four-gaps-in-typescripts-checks.md) |
-| TypeScript without a shape, where a copy of another object takes the original's place | [Open](bugs/a-rebuilt-box-gives-way-in-typescript.md) |
+| TypeScript without a shape, where a copy of another object takes the original's place | [Fixed](bugs/a-rebuilt-box-gives-way-in-typescript.md) |
 | TypeScript programs of one version without a shape | [Open](bugs/typescript-without-a-shape-refuses-one-version.md) |
 
 The random tests had missed the first because their edits run on a current view, and the races had the copy and the original under one key.

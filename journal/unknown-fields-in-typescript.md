@@ -40,7 +40,7 @@ Those without numbers were only reasoned about.
 ## Costs
 
 - Without a shape, a program of one version is refused if it drops an optional field by leaving it out, swaps spread copies with different fields, or takes a job and builds a result that shares a field's name. The error says to declare a shape.
-- Without a shape, reads do not count, or no program could scan a map and add an entry that lacks an optional field. So a copy that is built field by field is not checked while its original stays. Nothing stored is lost by that transaction. No library can check what is built from an earlier transaction's result.
+- Without a shape, a program that scans a map and adds an entry that lacks an optional field is refused too. No library can check what is built from an earlier transaction's result.
 - A flat put stays blind through the write `Replace`, and runs again if the object has gained a field.
 
 Microseconds in the client alone, in three alternating runs on four cores of a busy machine. A flat record has five fields, and a nested one has five more records.
@@ -57,3 +57,17 @@ Microseconds in the client alone, in three alternating runs on four cores of a b
 | rewrite a list of 10,000, in ms | 183, 169, 155 | 121, 168, 145 |
 
 Reads gain because nothing is hashed or entered in a `WeakMap`. Writes pay for taking the replaced value apart.
+
+## Copies whose originals stay or give way
+
+At first reads did not count without a shape, and a field stayed if anything in its place named it. That [lost data](bugs/a-rebuilt-box-gives-way-in-typescript.md), so safety now comes before convenience. The tables above are from before this change.
+
+A built record is *alike* a stored one if it is in the same place of a collection of that name, or has only fields of the stored one. If it is alike and lacks a field, it is refused, as in Java. Values can spare it: it is an edit of the record that it replaces if it names all of that one's fields, keeps one of its values, and gains no value of the other. A record that is not alike, such as a line in a log, is refused if a field that it lacks has vanished, or has changed while the line holds a value that has left that place.
+
+- **A mark that names the stored record** would be exact for spreads. But the present mark does not survive a spread, and one that did would be enumerable. Then `isDeepStrictEqual` of a value that was read and a literal would be false, which changes what a body decides. It was not built.
+- **Refuse whenever a built object lacks a field of a like record.** It is simpler, but no program could spread two boxes in their places if only one had a newer field.
+- **Let the run's own values give a copy away.** This was built first. It refused 16 of 3,000 runs of spreads in place, in which two boxes got the same weight and one was read again.
+
+What still passes makes exactly the writes of a program that must commit. A copy that gains a field in another collection is a line in a log, if every value that it shares with its original is still in the original's place. A copy over a record that agrees with it in all that was not edited is an edit of that record. Records that have a field of their own, such as a number, rule out the second case, and leave of the first only the copy whose original stays.
+
+The price is that a refusal can now depend on values: an edit in place is refused if it sets a field to the value of another record that the run has read, and that has more fields.

@@ -32,7 +32,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
-| [Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes](a-rebuilt-box-gives-way-in-typescript.md) | none | lost data | open |
+| [Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes](a-rebuilt-box-gives-way-in-typescript.md) | none | lost data | fixed |
 | [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
 | [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |

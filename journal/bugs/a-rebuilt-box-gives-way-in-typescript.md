@@ -1,6 +1,6 @@
 # Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes
 
-Reports: none. Harm: lost data. State: open.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** its developer, and again by [trying the clients](../trying-the-clients.md).
 
@@ -8,8 +8,6 @@ Reports: none. Harm: lost data. State: open.
 
 **Cause.** The old slot still has fields of those names. The same calls could be an edit of the first container and a new one that lacks an optional field. Only a shape tells which fields the program knows.
 
-**Fix.** None that is complete, short of demanding a shape for every built object. Refusing whenever a built object lacks a field of any replaced one would refuse an edit with a line in a log. Comparing values would make refusals depend on chance.
+**Fix.** Every record that a run reads, replaces or deletes now counts, as in Java. A built object that is like it and lacks one of its fields is refused, unless it is shown to be an edit of another record. One that is unlike it is refused if it holds a value that has left the record's place. [The design](../unknown-fields-in-typescript.md#copies-whose-originals-stay-or-give-way) has the rule and its limits.
 
-**Test.** "A box that is rebuilt elsewhere" in `edits.test.ts` is expected to fail. With a shape, the same transaction is refused.
-
-**For users.** In TypeScript without a shape, an object that is copied field by field loses the fields of a newer version if a copy of another object takes its original's place. Declare a shape, or spread the value that you read.
+**Test.** "A box that is rebuilt" in `edits.test.ts`, and the moves `duplicate` and `giveWay` in `old-programs.test.ts`. Both moves lost fields before the fix.

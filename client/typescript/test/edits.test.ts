@@ -68,7 +68,7 @@ test('so is an update', async () => {
   });
 });
 
-const rebuild = (tx: Transaction, boxes: Boxes) => boxes.put(tx, 'b', heavy);
+const rebuild = (tx: Transaction, boxes: Boxes) => boxes.put(tx, 'b', { ...heavy, cargo: null });
 const shaped = (boxes: Boxes) => boxes.withShape({ kg: 'number', cargo: { kg: 'number', cargo: 'any' } });
 
 test.for<[string, unknown, unknown, Edit]>([
@@ -157,16 +157,50 @@ describe('without a shape', () => {
     expect(() => local.run((tx) => (jobs.discard(tx), jobs.append(tx, heavy)))).toThrow("'hazard'");
   });
 
-  // See journal/bugs/a-rebuilt-box-gives-way-in-typescript.md.
-  test.fails('a box that is rebuilt elsewhere, while an edited copy of another takes its place, is refused', () => {
-    const { local, boxes } = storing({ a: explosive(light), b: { kg: 3, hazard: 'none' } });
+  test.for<[string, string, string, object]>([
+    ['in an empty slot', 'boxes', 'c', { number: 'A', kg: 1 }],
+    ['with no value in common', 'boxes', 'c', heavy],
+    ['over another box', 'boxes', 'd', { number: 'A', kg: 7 }],
+    ['in another map', 'ship', 'c', { number: 'A', kg: 1 }],
+    ['there, with new fields', 'ship', 'c', { number: 'A', bay: 1, tier: 2 }],
+  ])('a box that is rebuilt, while an edited copy of another takes its place, is refused: %s', ([, map, key, copy]) => {
+    const { local, boxes } = storing({
+      a: explosive({ number: 'A', kg: 1 }),
+      b: { number: 'B', kg: 3, hazard: 'none' },
+      d: { number: 'D', kg: 7 },
+    });
+    const earlier = boxes.get(local.snapshot, 'b');
 
-    expect(() =>
-      local.run((tx) => {
-        boxes.put(tx, 'a', { ...(boxes.get(tx, 'b') as object), kg: 4 });
-        boxes.put(tx, 'c', light);
+    for (const other of [(tx: Transaction) => boxes.get(tx, 'b'), () => earlier]) {
+      const edit = (tx: Transaction) => {
+        boxes.put(tx, 'a', { ...(other(tx) as object), kg: 4 });
+        local.share.map(map).put(tx, key, copy);
+      };
+      expect(() => local.run(edit)).toThrow(MappingError);
+    }
+  });
+
+  test.for(['boxes', 'ship'])('so is a copy whose original stays, in the map %s', (map) => {
+    const { local, boxes } = storing({ a: explosive(light) });
+    const copy = (tx: Transaction) => ({ kg: (boxes.get(tx, 'a') as typeof light).kg });
+
+    expect(() => local.run((tx) => local.share.map(map).put(tx, 'b', copy(tx)))).toThrow("'hazard'");
+  });
+
+  test('boxes can be edited in place by spreads, each with a line in a log', () => {
+    const [a, b] = [explosive({ number: 'A', kg: 1, state: 'new' }), { number: 'B', kg: 2, state: 'new' }];
+    const { local, boxes, stored } = storing({ a, b });
+    const log = local.share.queue('log');
+
+    local.run((tx) =>
+      (boxes as SharedMap<string, typeof b>).scan(tx).forEach((box, key) => {
+        boxes.put(tx, key, { ...box, kg: 5, state: 'weighed' });
+        log.append(tx, { number: box.number, state: 'weighed', at: 5 });
       }),
-    ).toThrow("'hazard'");
+    );
+
+    expect(stored()).toEqual({ a: { ...a, kg: 5, state: 'weighed' }, b: { ...b, kg: 5, state: 'weighed' } });
+    expect(log.size(local.snapshot)).toBe(2);
   });
 
   // See journal/bugs/typescript-without-a-shape-refuses-one-version.md.
@@ -185,7 +219,8 @@ describe('without a shape', () => {
       return typed.require(local.snapshot, 'a').parcels;
     };
 
-    change((parcels) => [...parcels, heavy]);
+    expect(() => change((parcels) => [...parcels, heavy])).toThrow("'hazard'");
+    change((parcels) => [...parcels, { ...heavy, hazard: null }]);
     change((parcels) => parcels.slice(1));
     expect(change(([first, second]) => [{ ...first, kg: 4 }, second!])).toEqual([explosive({ kg: 4 }), heavy]);
     expect(change(([, second]) => [{ kg: 5, hazard: null }, second!])).toEqual([{ kg: 5 }, heavy]);
@@ -242,7 +277,7 @@ describe('without a shape', () => {
 
     for (let kg = 2; kg < 30; kg++) {
       parcels[0]!.kg = kg;
-      local.run((tx) => boxes.put(tx, 'a', kg < 29 ? parcels : [...parcels, light]));
+      local.run((tx) => boxes.put(tx, 'a', kg < 29 ? parcels : [...parcels, { ...light, hazard: null }]));
     }
 
     expect(stored()).toEqual({ a: [explosive({ kg: 29 }), light] });
@@ -329,8 +364,8 @@ describe('a copy of typed values', () => {
       boxes.put(tx, 'a', structuredClone(all));
       boxes.put(tx, 'b', ref(structuredClone(all)).value);
       boxes.put(tx, 'c', structuredClone(typed.eta));
-      boxes.put(tx, 'd', JSON.parse(JSON.stringify(safeInJson)));
     });
+    local.run((tx) => boxes.put(tx, 'd', JSON.parse(JSON.stringify(safeInJson))));
 
     expect(stored()).toStrictEqual({ a: all, b: all, c: typed.eta, d: safeInJson });
   });

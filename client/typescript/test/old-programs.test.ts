@@ -67,7 +67,10 @@ interface Step {
   there: number;
   a: Box;
   b: Box | undefined;
+  /** A box from a third place, as the transaction or an earlier snapshot shows it. */
+  third: Box | undefined;
   change: Partial<Box>;
+  hasShape: boolean;
 }
 
 const EDITS: Record<string, (step: Step) => void> = {
@@ -109,10 +112,16 @@ const EDITS: Record<string, (step: Step) => void> = {
   },
 };
 
-/** Only a shape tells that a copy lacks something while its original stays. */
-const EDITS_WITH_SHAPE: typeof EDITS = {
-  ...EDITS,
-  duplicate: ({ store, copy, there, a, change }) => store.put(there, copy(a, change)),
+/** Without a shape only values tell these from other edits, so they are played on boxes that each have their own. */
+const COPYING_EDITS: typeof EDITS = {
+  // A copy that gains a field in another collection is, without a shape, a line in a log about a box that stays.
+  duplicate: ({ store, copy, here, there, a, change, hasShape }) =>
+    store.put(there, copy(a, hasShape || (here - there) % 2 === 0 || !('note' in change) ? change : {})),
+  giveWay({ store, copy, here, there, a, third, change }) {
+    if (!third) return;
+    store.put(here, { ...third, kg: 8 });
+    store.put(there, copy(a, change));
+  },
 };
 
 const PLACES = [0, 1, 2, 3, 4, 5];
@@ -122,16 +131,17 @@ function play(
   seed: number,
   hasShape: boolean,
   ways: readonly Way[],
-  { hasNewFields = true, onlyEdit = '' } = {},
+  { hasNewFields = true, onlyEdit = '', areDistinct = false } = {},
 ): boolean {
   let state = seed * 7919;
   const random = (bound: number) => (state = (state * 48271) % 0x7fffffff) % bound;
   const pick = <T>(items: readonly T[]) => items[random(items.length)]!;
-  const perhaps = (name: string) => (hasNewFields && random(3) === 0 ? { [name]: `${name} ${random(2)}` } : {});
-  const parcels = () =>
-    Array.from({ length: random(3) }, () => ({ id: random(2), kg: random(2), ...perhaps('hazard') }));
+  let serial = 0;
+  const label = () => (areDistinct ? serial++ : random(2));
+  const perhaps = (name: string) => (hasNewFields && random(3) === 0 ? { [name]: `${name} ${label()}` } : {});
+  const parcels = () => Array.from({ length: random(3) }, () => ({ id: label(), kg: random(2), ...perhaps('hazard') }));
   const newBox = (): Box => ({
-    id: random(2),
+    id: label(),
     kg: random(2),
     ...(random(3) === 0 && { note: 'dented' }),
     eta: new Instant(random(2)),
@@ -148,16 +158,21 @@ function play(
   const mapOf = (place: number) => maps[place % 2]!;
   local.run((tx) => model.forEach((box, place) => mapOf(place).overwrite(tx, place, box)));
 
-  const edits = Object.entries(hasShape ? EDITS_WITH_SHAPE : EDITS).filter(([name]) => !onlyEdit || name === onlyEdit);
+  const edits = Object.entries(
+    areDistinct ? { ...EDITS, ...COPYING_EDITS } : hasShape ? { ...EDITS, duplicate: COPYING_EDITS.duplicate! } : EDITS,
+  ).filter(([name]) => !onlyEdit || name === onlyEdit);
   const steps = Array.from({ length: 1 + random(3) }, () => {
     const here = pick(PLACES);
     const change = pick<Partial<Box>>([{}, { kg: 9 }, { note: 'new' }, { note: undefined }]);
-    return { edit: pick(edits), way: pick(ways), here, there: pick(PLACES.filter((place) => place !== here)), change };
+    const [edit, way, there] = [pick(edits), pick(ways), pick(PLACES.filter((place) => place !== here))];
+    return { edit, way, here, there, change };
   });
-  const playOn = (store: Store, copyBy: (way: Way) => Copy) => {
+  const playOn = (store: Store, earlier: Store['get'], copyBy: (way: Way) => Copy) => {
     for (const { edit, way, here, there, change } of steps) {
       const [a, b] = [store.get(here), store.get(there)];
-      if (a) edit[1]({ store, copy: copyBy(way), here, there, a, b, change });
+      const elsewhere = PLACES.filter((place) => place !== here && place !== there)[seed % 4]!;
+      const third = edit[0] !== 'giveWay' ? undefined : seed % 3 === 0 ? store.get(elsewhere) : earlier(elsewhere);
+      if (a) edit[1]({ store, copy: copyBy(way), here, there, a, b, third, change, hasShape });
     }
   };
   const storeIn = (tx: Transaction, context: ReadContext): Store => ({
@@ -172,12 +187,17 @@ function play(
 
   try {
     local.run((tx) =>
-      playOn({ ...storeIn(tx, tx), ...(isForm && { get: (place) => shown.get(place) }) }, (way) => COPIES[way]),
+      playOn(
+        { ...storeIn(tx, tx), ...(isForm && { get: (place) => shown.get(place) }) },
+        (place) => shown.get(place),
+        (way) => COPIES[way],
+      ),
     );
   } catch (refusal) {
     if (refusal instanceof MappingError || /^TypeError: The shape has/.test(String(refusal))) return true;
     throw refusal;
   }
+  const before = new Map(model);
   playOn(
     {
       get: (place) => model.get(place),
@@ -185,6 +205,7 @@ function play(
       delete: (place) => model.delete(place),
       setLid: (place, lid) => model.set(place, { ...model.get(place)!, lid }),
     },
+    (place) => before.get(place),
     () => COPIES.spread,
   );
   const stored = PLACES.map((place) => mapOf(place).get(local.snapshot, place));
@@ -206,6 +227,14 @@ test.for([false, true])('each edit throws, or equals that of the new program. Wi
   expect(refusedOf(hasShape, ['rebuild'])).toBeLessThan(0.65);
   expect(refusedOf(hasShape, ['spread', 'immer', 'realm', 'clone'])).toBeLessThan(0.55);
 });
+
+test.for(['duplicate', 'giveWay', ''])(
+  'so does a copy whose original stays or gives way, without a shape: %s',
+  (onlyEdit) => {
+    for (const ways of [['rebuild'], ['rebuild', 'spread', 'same']] as const)
+      expect(refusedOf(false, ways, { onlyEdit, areDistinct: true })).toBeLessThan(0.65);
+  },
+);
 
 test.for([false, true])('values that were read are never refused, also in a proxy. With a shape: %s', (hasShape) => {
   expect(refusedOf(hasShape, ['same', 'proxy'])).toBe(0);

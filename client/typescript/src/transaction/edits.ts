@@ -20,7 +20,7 @@ import {
   wasRead,
 } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
-import { findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
+import { entryOf, findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
 
 /** One use of a key. A write and the value that it replaces have the same one. */
 export interface Site {
@@ -111,7 +111,7 @@ export class Edits {
         to,
         from,
         `It has an object that you built without the field '${name}' of ${nameOf(from)}, so that field could be lost. ` +
-          'Change and put the value that you read, use update or moveTo, or name the field. ' +
+          'Change or spread the value that you read, use update or moveTo, or name the field. ' +
           (loss.from.at.layout
             ? `If your program knows '${name}', add it to the shape. `
             : `If your program knows '${name}', say so with withShape. `) +
@@ -211,12 +211,6 @@ function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
 /** Fields of one name have the same stored forms if their records have the same shape, or none. */
 const formLabel = ({ collection }: Site, { name, holder }: Position): string =>
   name === '' ? collection : `${holder?.signature ?? ''}/${name}`;
-
-function entryOf<K, V>(map: Map<K, V>, key: K, create: () => NoInfer<V>): V {
-  let value = map.get(key);
-  if (value === undefined) map.set(key, (value = create()));
-  return value;
-}
 
 const nameOf = ({ reader, key }: Site): string => `${reader.base.name}:${describeKey(key)}`;
 
