@@ -71,6 +71,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [peers](peers.md) | How fast are PostgreSQL and Valkey when an expert sets them up, and why did we think that we were ahead? |
 | [roofline](roofline/README.md) | What do a commit and its fan-out cost in a prototype that does nothing else? |
 | [one-log](one-log/README.md) | Why should one log carry a whole port, and what must change before it can? |
+| [one-log/effects](one-log/effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? |
+| [one-log/outcomes](one-log/outcomes.md) | When may an outcome be forgotten? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |
 | [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |
@@ -95,7 +97,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [models](models.md) | What does trying every order of events find, that random faults do not? |
 | [rig](rig.md) | What do torture and audit share, and what stays apart? |
 | [review](review.md) | What did reading find that the simulation did not? |
-| [changed-tests](changed-tests.md) | Which fault tests and judges changed with the fixes, and are they as strict? |
+| [changed-tests](changed-tests.md) | Which fault tests and judges changed with the fixes, and are they as strict? Those since 0.3.0 have [a page for each subject](changed-tests). |
+| [trying-the-clients](trying-the-clients.md) | What did a stranger find in the clients' new rules on unknown fields, guards and plain calls? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [verifying-0.2.0](verifying-0.2.0.md) | How was release 0.2.0 checked? |
