@@ -34,19 +34,26 @@ Only the last row was built and measured.
 
 ## What it costs
 
-[LedgerCost.java](LedgerCost.java) makes four million commits, each with its look-up, acknowledgement and record. Times are of the thread's processor, in single runs on a saturated machine.
+[LedgerCost.java](LedgerCost.java) makes four million commits, each with its look-up, acknowledgement and record. Times are of the thread's processor, in three alternated runs on a saturated machine.
 
 | Origins, and calls in progress in each | Before: ns; live heap | After: ns; live heap |
 |---|---|---|
-| 3,150 and 1 | 186; 48,800 KB | 150; 950 KB |
-| 1 and 1 | 66; 38,800 KB | 47; under 10 KB |
-| 1 and 1,000 | 138; 55,700 KB | 131; 110 KB |
-| 60 and 30 | 80; 56,200 KB | 123; 131 KB |
+| 3,150 and 1 | 310, 512, 187; 48,800 KB | 142, 70, 108; 950 KB |
+| 1 and 1 | 56, 53, 38; 38,800 KB | 47, 55, 58; 8 KB |
+| 1 and 1,000 | 123, 160, 113; 55,700 KB | 175, 144, 148; 110 KB |
+| 60 and 30 | 119, 97, 77; 56,200 KB | 143, 122, 131; 130 KB |
 
-With every verdict in the tree, the first row took 201 and 166 ns and made 320 bytes of garbage. Keeping the newest verdict apart gave 150 ns and 72 bytes, and changed nothing clearly for busy origins.
-I had expected the time to fall by much. It did not: the old ledger already ruled a new id out at once, and with 3,150 origins both wait for the cache.
+So a commit left 10 to 14 bytes, and now leaves none. Origins with many calls in progress pay about 30 ns more, for the tree. Commits across groups were not timed.
+
+With every verdict in the tree, the first row took 201 and 166 ns and made 320 bytes of garbage. Keeping the newest verdict apart gave 150 ns and 72 bytes in the next run. The other rows were too noisy to tell.
+I had expected the time to fall by much. It fell only for many origins: the old ledger already ruled a new id out at once.
 
 In the simulation, `DeliveredOutcomesTest` holds three ledgers flat for two hours behind an unknown and a waiting call, also with a third group lost in mid-commit.
+
+On three real servers with two groups, one client made 300,000 calls, a quarter of them across groups, while a server was killed and restarted. Short deadlines left 295 unknown.
+A store held 731, 802 and 970 verdicts after each third, and no block. Another 100,000 calls under the application's ids left 1,235 blocks. Every unknown resolved, and both counters were exact.
+
+The first version had no last acknowledgement. A program that makes one burst of calls and closes would then have left all of them for a day, at ten times the old size.
 
 Elsewhere it costs:
 
