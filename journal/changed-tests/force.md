@@ -40,3 +40,10 @@ The new rule is that the group stays stopped, nothing is lost, and `status` says
 |---|---|
 | `SlowLeaderTest.norForAMoment`, an expected failure | It passed by luck once the random draws had shifted. It now tries eight seeds, and fails again. |
 | The simulation's `Recovery` | A call may be refused if its id has truly outlived a tiny retention, as in `PartialCut`. The next call must then commit. |
+
+## Second reading
+
+Accepted. Every test that has gone from the servers, the simulation and the command is in these pages, and each replacement that was compared demands the new rule. Two things are weaker:
+
+- About 25 stories of lost moves and forgotten directories had exact answers. A recovery now does that work, and only random runs check it, which excuse the time and the torn commits once shares move. [Three bugs of the report and of `install`](../trying-the-protocols.md) got past them, and have stories now.
+- The two stories in `RaftTest` no longer restart their replica. The storms still do.

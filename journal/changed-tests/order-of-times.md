@@ -23,3 +23,8 @@ The decision is in [order-without-clocks](../order-without-clocks.md).
 | `ModelTest` | The check that excused a round without a majority is gone. So is the weaker check that only commuting commits may be out of order, which the strict one implies. |
 | `LedgerTest` | It reads a commit's groups through `forEachSharedCommitAfter`. |
 | `RecoverTest` | Its cluster grows to its two groups, so that the old set of stores has a higher version than the new. |
+
+## Second reading
+
+Accepted. The oracle is stricter. The check that used `Versions.commute` fired only for two writers whose times were against real time, and `checkOrderOfTimes` now rejects every such pair, in every run.
+`anIdFromASideThatHasLeapt…` has only an unused id now, as no commit can be made there.

@@ -14,3 +14,7 @@ None was removed or weakened.
 ## Second reading
 
 The diff agrees. Only types and fields changed, and the case of a full cluster demands what it did. The changes for Chromium and the audience, in `PeerCertificatesTest` and `ChartTest`, only add a server's name, an audience and the new version, and keep their demands.
+
+## Second reading
+
+Accepted. None of the servers' and the simulation's tests here has lost an assertion.

@@ -50,3 +50,12 @@ The rules are in [votes and witnesses](../votes-and-witnesses.md).
 | `SoleVoterTest.itStaysStoppedThoughNoServerRemembersMore` | `itStopsThoughOnlyAProcessRemembersMore` | `itServesTheOldStateIfNobodyRemembersMore` |
 | `LateWitnessTest.itDoesSoThoughThePowerFailsBeforeTheWitnessHasSavedAnything` | `butTheProcessThatMadeTheCommitIsOne` | `aServerThatLosesPowerBeforeItHasSavedAnythingIsNoWitness` |
 | `MovingTest.volumesThatAreAllRolledBackDoNotReviveTheGroup…` | `AwaitedWitnessTest` | `ForkedDirectoryTest.aRevivedClusterStopsAtItsFirstContactWithANewerServerAndDestroysNothing` |
+
+## Second reading
+
+Accepted, with two things that are weaker:
+
+- The seeds, torture and the audit give a lost disk back whenever `status` says "stays stopped", and never ask whether that is true. A group that stopped for no reason after a lost disk would pass there. Only the storms, which work the need out themselves, and the stories would notice.
+- Torture and the audit never run `hawser recover`, so on real processes only `RecoverTest` in `cli` holds the second half of promise 6.
+
+The three stories with a move silence the former group, and so never showed what [a process sees when that group is in reach](../bugs/a-moved-share-outlives-its-stopped-group.md). That is now an expected failure.
