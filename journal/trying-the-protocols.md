@@ -45,6 +45,13 @@ Three of these were in what a recovery says or accepts. No run lost a commit tha
 Three clients kept 24 calls each under way on a few keys, counters, lists and one range, and resolved each other's ids while they ran. Leaders were killed, frozen and cut off, the power was cut, and the cluster was recovered with one disk lost. With three groups, shares moved meanwhile.
 At the end each server was killed in turn, so that every replica's state was read. With one group 107,678 commits were right after 14 faults, and with three groups 59,916 were.
 
+## Outcomes that are forgotten
+
+The same ran again once delivered outcomes were forgotten, now also with resolves of the library's ids from inside their calls. After ten faults each, 57,249 commits in one group and 26,710 in three were right, and none of the 161 unknowns had expired.
+Six more recoveries with one disk lost each said that nothing is lost, and their 46 unknowns resolved rightly. So did those of an upgrade under load.
+
+The price shows after a loss. When a sole replica was rolled back by three seconds, the report named 49 of 208 torn commits, where it had named all. It said that there may be more, and closed the right shares.
+
 ## Not tried
 
 Kubernetes, secured clusters, five replicas, the TypeScript client, and disks that lose unsynced writes. No kill fell into the moment in which a folder of 0.3.0 has the files of a changeover, or into the raising of its format.
