@@ -71,3 +71,5 @@ A built record is *alike* a stored one if it is in the same place of a collectio
 What still passes makes exactly the writes of a program that must commit. A copy that gains a field in another collection is a line in a log, if every value that it shares with its original is still in the original's place. A copy over a record that agrees with it in all that was not edited is an edit of that record. Records that have a field of their own, such as a number, rule out the second case, and leave of the first only the copy whose original stays.
 
 The price is that a refusal can now depend on values: an edit in place is refused if it sets a field to the value of another record that the run has read, and that has more fields.
+
+Of 10,000 runs of whole copies in their own places, 5 are still refused, and each of them writes one box more than once. Runs of 10,000 also found that the run's own values must not spare a value that was stored, which is fixed, and met the first limit above: seed 1925 of `giveWay` leaves a copy without a field beside its original. Editing 10,000 boxes by spreads, each with a line in a log, took 2.2, 1.9 and 2.0 s, against 1.9, 1.5 and 1.3 s before, side by side on an overloaded machine.

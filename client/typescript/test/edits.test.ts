@@ -187,6 +187,19 @@ describe('without a shape', () => {
     expect(() => local.run((tx) => local.share.map(map).put(tx, 'b', copy(tx)))).toThrow("'hazard'");
   });
 
+  test('so is a copy of what the run has itself copied', () => {
+    const { local, boxes } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    const ship = local.share.map('ship');
+    local.run((tx) => ship.put(tx, 'c', { number: 'C', kg: 1 }));
+    const edit = (tx: Transaction) => {
+      boxes.put(tx, 'b', { ...(boxes.get(tx, 'a') as object), note: 'wet' });
+      const { number, kg, note } = boxes.get(tx, 'b') as Record<string, unknown>;
+      ship.put(tx, 'c', { number, kg, note });
+    };
+
+    expect(() => local.run(edit)).toThrow("'hazard'");
+  });
+
   test('boxes can be edited in place by spreads, each with a line in a log', () => {
     const [a, b] = [explosive({ number: 'A', kg: 1, state: 'new' }), { number: 'B', kg: 2, state: 'new' }];
     const { local, boxes, stored } = storing({ a, b });

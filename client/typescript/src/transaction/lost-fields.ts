@@ -146,8 +146,10 @@ class Places {
   /** The values that were removed, by path and by the names of their records' fields. */
   readonly #removed = new Map<Site, Map<string, Map<string, { names: Key[]; values: Set<string> }>>>();
   readonly #written = new Map<string, Set<string>>();
+  readonly #stored: ReadonlySet<string>;
 
   constructor(met: readonly MetRecord[], written: readonly WrittenRecord[]) {
+    this.#stored = new Set(met.filter(({ isOwn }) => !isOwn).flatMap(valuesOf));
     const others = new Set(met.filter(({ isRemoved, isOwn }) => !isRemoved && !isOwn).map(contentOf));
     for (const record of met.filter(({ isRemoved }) => isRemoved)) {
       others.delete(contentOf(record));
@@ -177,9 +179,10 @@ class Places {
     return record.isRemoved && this.#hasLost(record, valueOf(record, name));
   }
 
-  /** A run may give one value to many records, and read one of them again. That makes none a copy. */
+  /** A run may give one new value to many records, and read one of them again. That makes none a copy. */
   isOwnValue(record: MetRecord, name: Key): boolean {
-    return record.isOwn && this.#written.get(placeOf(record))?.has(valueOf(record, name)) === true;
+    const value = valueOf(record, name);
+    return record.isOwn && !this.#stored.has(value) && this.#written.get(placeOf(record))?.has(value) === true;
   }
 
   /** Returns a record's values, without those that it has from a record which it replaces and whose fields it all names. */
