@@ -10,6 +10,7 @@ No limit, workload or seed was changed.
 | `CostlyAttemptsTest.anAttemptThatCostsTooMuchIsDeniedWithoutEnteringTheLog` | Demands that the log has only the era and a `Deny` | "No `Validate` is logged" would now always hold |
 | `CostlyAttemptsTest`, `PledgesTest` | Apply the bytes that were proposed, and the first makes its leader after its object | A leader no longer hands out its batch, and its term starts from the state that it finds |
 | `LedgerTest` | Names the attempt and does not build one | `recordCommit` is given no attempt |
+| `OutcomesTest.theSameAttemptIsSentAfterAReconnect...` | The bytes that it expects have the label | A `Submit` now carries it |
 | `FormatsTest` | Its specimen batches are effects | |
 
 `DeciderTest` and `DecidingAheadTest` are new.

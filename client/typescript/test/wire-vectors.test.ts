@@ -77,6 +77,12 @@ const toGateway: ToGateway[] = [
   },
   {
     kind: 'submit',
+    attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
+    groups: [0, 300],
+    label: 'move',
+  },
+  {
+    kind: 'submit',
     attempt: {
       id,
       number: 2,
@@ -207,6 +213,7 @@ test('every message to a gateway has the bytes that Java gives it', () => {
     if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
     if (message.kind === 'resolve' && message.attempt) return 'resolveAnAttempt';
+    if (message.kind === 'submit' && message.label) return 'submitWithALabel';
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
   };
   const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);

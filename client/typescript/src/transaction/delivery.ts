@@ -29,10 +29,11 @@ export class Delivery {
     private readonly calls: Calls,
     private readonly attempts: Attempts,
     readonly attempt: Attempt,
+    label = '',
   ) {
     // The groups are part of the message, so that every copy goes to the same ones, whichever gateway passes it on.
     const groups = attempt.parts.map(({ share }) => calls.movedTo.get(share) ?? 0);
-    this.message = encode({ kind: 'submit', attempt, groups });
+    this.message = encode({ kind: 'submit', attempt, groups, label });
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }
 

@@ -34,7 +34,7 @@ export type ToGateway =
   | { kind: 'confirm'; ticket: Uint8Array; order: Question & { request: number } }
   | { kind: 'close'; share: number }
   | { kind: 'setAside'; shares: readonly number[] }
-  | { kind: 'submit'; attempt: Attempt; groups?: number[] }
+  | { kind: 'submit'; attempt: Attempt; groups?: number[]; label?: string }
   | {
       kind: 'askTurn';
       id: TransactionId;
@@ -110,6 +110,10 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'confirm':
       return write(out.byte(50).bytes(message.ticket), message.order);
     case 'submit':
+      if (message.label) {
+        writeAttempt(out.byte(36), message.attempt).list(message.groups ?? [], (to, group) => to.varint(group));
+        return out.string(message.label);
+      }
       if (!message.groups?.some((group) => group !== 0)) return writeAttempt(out.byte(5), message.attempt);
       return writeAttempt(out.byte(34), message.attempt).list(message.groups, (to, group) => to.varint(group));
     case 'askTurn':

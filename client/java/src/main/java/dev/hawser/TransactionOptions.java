@@ -1,5 +1,6 @@
 package dev.hawser;
 
+import dev.hawser.kernel.wire.ToGateway;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,7 +12,7 @@ public final class TransactionOptions {
     /** No label, the connection's deadline, a new id, and an outcome that waits for this process's view. */
     public static final TransactionOptions DEFAULT = new TransactionOptions("", null, null, true, null, 0, null, null);
 
-    private static final int MAX_LABEL_LENGTH = 64;
+    private static final int MAX_LABEL_LENGTH = ToGateway.Submit.MAX_LABEL_CHARS;
 
     private final String label;
     private final @Nullable Duration deadline;

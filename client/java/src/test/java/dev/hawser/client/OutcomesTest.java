@@ -120,7 +120,8 @@ class OutcomesTest extends ClientStory {
         var call = rewriteSlot("!");
         Attempt attempt = submitted();
         reconnect();
-        assertThat(gateway.take(ToGateway.Submit.class).encode()).isEqualTo(new ToGateway.Submit(attempt).encode());
+        assertThat(gateway.take(ToGateway.Submit.class).encode())
+                .isEqualTo(new ToGateway.Submit(attempt, List.of(), "rewrite").encode());
 
         gateway.send(new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.OVERLOADED)));
         loop.passMillis(9_800);

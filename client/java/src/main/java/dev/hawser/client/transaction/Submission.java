@@ -46,7 +46,14 @@ final class Submission {
     boolean hasFalseGuard;
 
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
-    Submission(Draft draft, boolean onlyReads, TxId id, int number, long rank, Acknowledgement acknowledgement) {
+    Submission(
+            Draft draft,
+            boolean onlyReads,
+            String label,
+            TxId id,
+            int number,
+            long rank,
+            Acknowledgement acknowledgement) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
         List<Part> parts = new ArrayList<>(touches.size());
@@ -70,7 +77,7 @@ final class Submission {
                             .formatted(items, Attempt.MAX_ITEMS));
         }
         var out = new ByteWriter(512);
-        new ToGateway.Submit(attempt, groupsOfMovedShares()).write(out);
+        new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
                     RefusalReason.TOO_LARGE,

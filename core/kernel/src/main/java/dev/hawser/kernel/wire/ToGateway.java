@@ -162,8 +162,15 @@ public sealed interface ToGateway extends Message {
      *
      * @param groups for each part, the group that the last {@code Moved} has named for its share, or 0 for the group in which the share was
      *     created. An empty list stands for zeros. Every copy of an attempt must have the same list
+     * @param label what the application calls the transaction, or empty. It is logged with the commit
      */
-    record Submit(Attempt attempt, List<Integer> groups) implements ToGateway {
+    record Submit(Attempt attempt, List<Integer> groups, String label) implements ToGateway {
+        public static final int MAX_LABEL_CHARS = 64;
+
+        public Submit(Attempt attempt, List<Integer> groups) {
+            this(attempt, groups, "");
+        }
+
         /** Submits an attempt none of whose shares has moved. */
         public Submit(Attempt attempt) {
             this(attempt, List.of());
@@ -171,9 +178,14 @@ public sealed interface ToGateway extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(groups.isEmpty() ? 5 : 34));
-            if (!groups.isEmpty()) {
+            if (!label.isEmpty()) {
+                attempt.write(out.writeByte(36));
+                out.writeInts(groups).writeString(label);
+            } else if (!groups.isEmpty()) {
+                attempt.write(out.writeByte(34));
                 out.writeInts(groups);
+            } else {
+                attempt.write(out.writeByte(5));
             }
         }
     }
@@ -421,6 +433,7 @@ public sealed interface ToGateway extends Message {
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(Attempt.read(in));
             case 34 -> new Submit(Attempt.read(in), in.readList(ByteReader::readInt));
+            case 36 -> new Submit(Attempt.read(in), in.readList(ByteReader::readInt), in.readString());
             case 6 ->
                 new AskTurn(
                         TxId.read(in),

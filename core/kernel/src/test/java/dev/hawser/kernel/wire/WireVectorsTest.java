@@ -107,6 +107,7 @@ class WireVectorsTest {
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
+        messages.put("submitWithALabel", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300), "move"));
         var acknowledgement = new Acknowledgement.Delivered(
                 List.of(new Acknowledgement.Births(0, 300), new Acknowledgement.Births(301, 1000)));
         messages.put(

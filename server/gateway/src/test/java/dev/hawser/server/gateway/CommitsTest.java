@@ -20,6 +20,7 @@ import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.Denied;
 import dev.hawser.kernel.wire.ToProcess.Refused;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Validate;
 import dev.hawser.server.peers.ToLane;
@@ -99,6 +100,15 @@ class CommitsTest {
         assertThat(writer.packets).hasSize(1);
         assertThat(writer.packets.get(0))
                 .hasExactlyElementsOfTypes(Committed.class, ToProcess.FramePart.class, ToProcess.FrameEnd.class);
+    }
+
+    @Test
+    void aLeaderIsToldWhoseAttemptItIs() {
+        process.say(new Submit(scene.attempt(scene.newId(0), yard), List.of(), "move"));
+
+        assertThat(scene.first.take(ToGroup.Validate.class))
+                .extracting(ToGroup.Validate::author)
+                .containsExactly(new Author("anonymous", "move"));
     }
 
     @Test

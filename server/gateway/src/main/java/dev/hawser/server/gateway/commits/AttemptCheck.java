@@ -26,6 +26,7 @@ final class AttemptCheck {
             return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
         }
         attempt.check();
+        ByteReader.require(submit.label().length() <= ToGateway.Submit.MAX_LABEL_CHARS, "a label is too long");
         ByteReader.require(
                 submit.groups().isEmpty()
                         || submit.groups().size() == attempt.parts().size(),

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class Split {
     private static final int ENVELOPE_BYTES = 32;
 
     private final Attempt whole;
+    private final Author author;
     private final int[] groupOfPart;
     private final int[] firstGroupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
@@ -42,6 +44,7 @@ final class Split {
     /** Takes an attempt all of whose shares the caller has open. */
     Split(Caller caller, ToGateway.Submit submit, int digest) {
         whole = submit.attempt().withDigest(digest);
+        author = new Author(caller.identity().name(), submit.label());
         groupOfPart = new int[whole.parts().size()];
         firstGroupOfPart = new int[groupOfPart.length];
         for (int i = 0; i < groupOfPart.length; i++) {
@@ -126,7 +129,14 @@ final class Split {
             Message message = readOnly
                     ? new ToGroup.Check(lane, own, movedInto(group))
                     : new ToGroup.Validate(
-                            lane, groups, own, group == lastVoter, movedInto(group), after.time(), after.storeSet());
+                            lane,
+                            groups,
+                            own,
+                            group == lastVoter,
+                            movedInto(group),
+                            after.time(),
+                            after.storeSet(),
+                            author);
             messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
         }
         return messages;

@@ -6,6 +6,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
@@ -258,8 +259,8 @@ final class AttemptScheduler {
             batcher.log(new Command.Deny(request.attempt, hopeless.denial()), Haste.NEXT, answering(request));
             return;
         }
-        Command.Validate command =
-                voter.validation(request.groups, request.attempt, mayWait(request), request.othersVotes);
+        Command.Validate command = voter.validation(
+                request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
         boolean hot = false;
         if (turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
@@ -341,6 +342,7 @@ final class AttemptScheduler {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
+        final Author author;
         final List<Integer> movedIn;
         /** It must get a later time than this. */
         final long after;
@@ -362,6 +364,7 @@ final class AttemptScheduler {
             lanes.add(lane);
             this.groups = message.groups();
             this.attempt = message.attempt();
+            this.author = message.author();
             this.movedIn = message.movedIn();
             this.after = message.after();
             waitingSinceMicros = arrivedAtMicros;

@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
@@ -28,9 +29,10 @@ public sealed interface Command {
      * @param mayWait if only a mark is in the way, give no vote, so that the leader can try again
      * @param othersProposal the highest proposal of the other participants if all have voted yes, or else 0
      */
-    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal) implements Command {
+    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal, Author author)
+            implements Command {
         public Validate(List<Integer> groups, Attempt attempt, boolean mayWait) {
-            this(groups, attempt, mayWait, 0);
+            this(groups, attempt, mayWait, 0, Author.UNKNOWN);
         }
 
         /** Tells whether a pass only prepares the attempt. With no vote missing, it commits at once. */
@@ -38,6 +40,7 @@ public sealed interface Command {
             return groups.size() > 1 && othersProposal == 0;
         }
 
+        /** Writes it as a log of format 5 has it. */
         @Override
         public void write(ByteWriter out) {
             attempt.writeWithDigest(out.writeByte(othersProposal == 0 ? 1 : 8).writeInts(groups));
@@ -50,22 +53,28 @@ public sealed interface Command {
 
     /** An attempt has committed at once, and made these entries. */
     record Committed(
-            AttemptId attempt, long time, Acknowledgement acknowledgement, List<Integer> groups, Entries entries)
+            AttemptId attempt,
+            long time,
+            Acknowledgement acknowledgement,
+            List<Integer> groups,
+            Author author,
+            Entries entries)
             implements Command {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(100));
             acknowledgement.write(out.writeVarint(time));
-            out.writeInts(groups).writeSlice(entries.bytes());
+            author.write(out.writeInts(groups));
+            out.writeSlice(entries.bytes());
         }
     }
 
     /** An attempt has passed, and keeps its marks until it is committed or aborted. */
-    record Prepare(List<Integer> groups, Attempt attempt, long proposal) implements Command {
+    record Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author) implements Command {
         @Override
         public void write(ByteWriter out) {
             attempt.writeWithDigest(out.writeByte(101).writeInts(groups));
-            out.writeVarint(proposal);
+            author.write(out.writeVarint(proposal));
         }
     }
 
@@ -317,7 +326,8 @@ public sealed interface Command {
                         in.readList(ByteReader::readInt),
                         Attempt.readWithDigest(in),
                         in.readBoolean(),
-                        in.readVarint());
+                        in.readVarint(),
+                        Author.UNKNOWN);
             case 9 -> new Raise(AttemptId.read(in), in.readVarint());
             case 10 -> new Adopt(TxId.read(in), in.readLong());
             case 11 -> new Retired.ForbidGrowth();
@@ -344,8 +354,11 @@ public sealed interface Command {
                         in.readVarint(),
                         Acknowledgement.read(in),
                         in.readList(ByteReader::readInt),
+                        Author.read(in),
                         new Entries(in.readSlice()));
-            case 101 -> new Prepare(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint());
+            case 101 ->
+                new Prepare(
+                        in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint(), Author.read(in));
             case 102 -> new Reach(in.readVarint());
             case 110 -> new NotePartner(Decided.read(in));
             case 112 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));

@@ -102,7 +102,7 @@ public final class Applier {
         if (command instanceof Command.Committed committed) {
             return apply(committed);
         } else if (command instanceof Command.Prepare prepare) {
-            var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal());
+            var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal(), prepare.author());
             state.ledger.acknowledge(prepare.attempt().id(), prepare.attempt().acknowledgement());
             notePartners(prepare.groups());
             state.undecided.add(prepared);

@@ -20,11 +20,16 @@ import org.jspecify.annotations.Nullable;
  * share. A patch is merged, and the keys are sorted, only if a later attempt needs that.
  */
 final class DecidedShare implements ShareView {
+    private static final int SMALL_GROWTH_BYTES = 512;
+
     /** One write that is not yet applied. */
     static final class Version {
         private final DecidedShare share;
         private final Change change;
         private final long time;
+
+        /** How much it and the unapplied writes before it may have grown the object. */
+        private final long grownBytes;
 
         /** The write of the same key before it, as long as the object must be worked out from that. */
         private @Nullable Version earlier;
@@ -33,10 +38,13 @@ final class DecidedShare implements ShareView {
         private boolean isWorkedOut;
         private byte @Nullable [] object;
 
-        private Version(DecidedShare share, Change change, long time) {
+        private Version(DecidedShare share, Change change, long time, @Nullable Version earlier) {
             this.share = share;
             this.change = change;
-            this.time = time;
+            // Adds that commute can be made out of time order. The key then keeps the later time.
+            this.time = earlier == null ? time : Math.max(time, earlier.time);
+            this.earlier = earlier;
+            grownBytes = Growth.bytesOf(change) + (earlier == null ? 0 : earlier.grownBytes);
             if (change instanceof Change.Put || change instanceof Change.Delete) {
                 setObject(change.applyTo(null));
             }
@@ -44,6 +52,10 @@ final class DecidedShare implements ShareView {
 
         DecidedShare share() {
             return share;
+        }
+
+        long time() {
+            return time;
         }
 
         Key key() {
@@ -65,6 +77,9 @@ final class DecidedShare implements ShareView {
 
     /** No object can have grown by more than this. */
     private long writtenBytes;
+
+    /** How many of the writes may have grown their objects by more than a little. */
+    private int largeWrites;
 
     /** The keys of {@link #latest} with their times, once a range has been validated. */
     private @Nullable TreeEditor<Boolean> sortedKeys;
@@ -168,7 +183,7 @@ final class DecidedShare implements ShareView {
 
     @Override
     public long largestBytes() {
-        return base().largestBytes() + writtenBytes;
+        return base().largestBytes() + (largeWrites == 0 ? SMALL_GROWTH_BYTES : writtenBytes);
     }
 
     @Override
@@ -180,12 +195,11 @@ final class DecidedShare implements ShareView {
                         : earlier.change instanceof Change.Delete)) {
             return false;
         }
-        // Adds that commute can be made out of time order. The key then keeps the later time.
-        var version = new Version(this, change, earlier == null ? time : Math.max(time, earlier.time));
-        version.earlier = version.isWorkedOut ? null : earlier;
+        var version = new Version(this, change, time, earlier);
         latest.put(change.key(), version);
         lastWrite = Math.max(lastWrite, time);
         writtenBytes += Growth.bytesOf(change);
+        largeWrites += version.grownBytes > SMALL_GROWTH_BYTES ? 1 : 0;
         if (sortedKeys != null) {
             sortedKeys.put(change.key(), version.time, true);
         }
@@ -202,6 +216,7 @@ final class DecidedShare implements ShareView {
         version.earlier = null;
         latest.remove(version.key(), version);
         writtenBytes -= Growth.bytesOf(version.change);
+        largeWrites -= version.grownBytes > SMALL_GROWTH_BYTES ? 1 : 0;
         // On a share that is never idle they would grow without end, and the objects would become a second copy of it.
         sortedKeys = null;
         sortedObjects = null;

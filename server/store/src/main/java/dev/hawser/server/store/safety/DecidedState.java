@@ -67,6 +67,7 @@ final class DecidedState extends GroupView {
     private final GroupState applied;
     private final IntMap<DecidedShare> shares = new IntMap<>();
     private final Deque<Layer> layers = new ArrayDeque<>();
+    private final RecentWrites recentWrites = new RecentWrites();
 
     DecidedState(GroupState applied) {
         this.applied = applied;
@@ -74,6 +75,7 @@ final class DecidedState extends GroupView {
         readOnly = applied.readOnly;
         deleted = applied.deleted;
         last = applied.last;
+        recentWrites.addUnknownThrough(last);
     }
 
     @Override
@@ -96,6 +98,12 @@ final class DecidedState extends GroupView {
     private void onWrite(DecidedShare.Version write) {
         shares.put(write.share().id(), write.share());
         layers.getLast().writes.add(write);
+        recentWrites.add(write.share().id(), write.key(), write.time());
+    }
+
+    @Override
+    boolean mayBeWrittenAfter(int share, Key key, long time) {
+        return recentWrites.mayBeWrittenAfter(share, key, time);
     }
 
     @Override
@@ -131,6 +139,11 @@ final class DecidedState extends GroupView {
         layers.getLast().movingShares.add(share);
     }
 
+    /** Notes that a share arrives, whose keys were written up to the time. */
+    void noteArrival(long time) {
+        recentWrites.addUnknownThrough(time);
+    }
+
     /** Tells whether an attempt on which the applied state has no vote must wait for a batch that is not yet applied. */
     boolean holdsBack(Attempt attempt) {
         for (Layer layer : layers) {
@@ -147,6 +160,7 @@ final class DecidedState extends GroupView {
 
     void endBatch() {
         Layer layer = layers.getLast();
+        recentWrites.growFor(layer.writes.size());
         layer.last = last;
         layer.preparedCount = undecided.all().size();
         for (DecidedShare.Version write : layer.writes.subList(0, Math.min(SAMPLED_WRITES, layer.writes.size()))) {

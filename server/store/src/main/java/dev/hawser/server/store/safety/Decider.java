@@ -72,7 +72,7 @@ public final class Decider {
         decided.last = Math.max(decided.last, stamp);
         decided.beginBatch();
         new Batch.Header(term, baseIndex, ++batchCount, decided.last, timeOfDayMicros).write(out);
-        var draft = new Draft(new Rules(decided, earliestProposal));
+        var draft = new Draft(new Rules(decided, new Effort(decided), earliestProposal));
         unapplied.add(draft.votes);
         return draft;
     }
@@ -155,9 +155,9 @@ public final class Decider {
             if (vote instanceof Vote.Committed committed) {
                 commit(command, committed.time());
             } else if (vote instanceof Vote.Yes yes) {
-                decided.undecided.add(new Prepared(command.groups(), attempt, yes.proposal()));
+                decided.undecided.add(new Prepared(command.groups(), attempt, yes.proposal(), command.author()));
                 decided.noteVote(id);
-                log(new Command.Prepare(command.groups(), attempt, yes.proposal()));
+                log(new Command.Prepare(command.groups(), attempt, yes.proposal(), command.author()));
             } else if (vote instanceof Vote.No no && needsRecord(command, no.denial())) {
                 decided.noteVote(id);
                 log(new Command.Deny(attempt, Denial.of(no.denial().reason())));
@@ -171,10 +171,11 @@ public final class Decider {
             commits.commit(attempt, time, command.groups());
             if (entries.size() <= FeedStep.MAX_BYTES) {
                 var made = new Entries(entries.toSlice());
-                log(new Command.Committed(id, time, attempt.acknowledgement(), command.groups(), made));
+                log(new Command.Committed(
+                        id, time, attempt.acknowledgement(), command.groups(), command.author(), made));
             } else {
                 // A place can move a whole list. Those changes would not fit into the log, but the writes do.
-                log(new Command.Prepare(command.groups(), attempt, time));
+                log(new Command.Prepare(command.groups(), attempt, time, command.author()));
                 log(new Command.Commit(id, time));
             }
         }
@@ -211,6 +212,7 @@ public final class Decider {
                 decided.noteMoving(take.piece().share());
                 if (take.piece().sealed()) {
                     reach(take.piece().through());
+                    decided.noteArrival(take.piece().through());
                 }
             }
         }

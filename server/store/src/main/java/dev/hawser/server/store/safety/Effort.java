@@ -34,11 +34,18 @@ public final class Effort {
     private static final Obstacle NOT_NOW = new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
 
     private final GroupView state;
+    private final boolean countsLittle;
     private long batchIndex;
     private long spentBytes;
 
     /** Makes a count that starts again with each batch that is applied to the state. */
     public Effort(GroupView state) {
+        this(state, false);
+    }
+
+    /** Takes whether to look up even objects that are sure to cost little. Only then does the count come out alike on all replicas. */
+    Effort(GroupView state, boolean countsLittle) {
+        this.countsLittle = countsLittle;
         this.state = state;
     }
 
@@ -48,12 +55,14 @@ public final class Effort {
             batchIndex = state.applied().index;
             spentBytes = 0;
         }
-        var objects = new ObjectsSearched(attempt);
-        if (objects.excess != null) {
+        ObjectsSearched objects =
+                countsLittle || mostBytesOf(attempt) > LITTLE_BYTES ? new ObjectsSearched(attempt) : null;
+        if (objects != null && objects.excess != null) {
             return objects.excess;
         }
         ClaimTable<Prepared> marks = state.undecided.marks();
-        long bytes = objects.bytes + (marks.mayMeet(attempt) ? bytesToSearch(marks, Claim.of(attempt)) : 0);
+        long bytes = (objects == null ? 0 : objects.bytes)
+                + (marks.mayMeet(attempt) ? bytesToSearch(marks, Claim.of(attempt)) : 0);
         if (bytes > MAX_ATTEMPT_BYTES || (bytes > LITTLE_BYTES && spentBytes > MAX_BATCH_BYTES)) {
             return NOT_NOW;
         }
@@ -63,12 +72,16 @@ public final class Effort {
 
     /** Returns why no batch could take the attempt, or null. It is quick unless the attempt is large, or an object is. */
     public @Nullable Obstacle excessOf(Attempt attempt) {
+        return mostBytesOf(attempt) > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
+    }
+
+    private long mostBytesOf(Attempt attempt) {
         long mostBytes = 0;
         for (Part part : attempt.parts()) {
             mostBytes += state.share(part.share()).largestBytes()
                     * (part.guards().size() + part.writes().size());
         }
-        return mostBytes > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
+        return mostBytes;
     }
 
     /** Tells whether looking up all the claims in the table takes no more than one attempt may. */

@@ -2,6 +2,7 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
@@ -22,6 +23,11 @@ public abstract sealed class GroupView permits GroupState, DecidedState {
     abstract ShareView share(int id);
 
     abstract ShareView shareToWrite(int id);
+
+    /** Returns false only if the key has not been written after the time. It spares a look into the share. */
+    boolean mayBeWrittenAfter(int share, Key key, long time) {
+        return true;
+    }
 
     /** Returns the part of it that the log has made. */
     abstract GroupState applied();

@@ -27,7 +27,7 @@ final class LoggedAttempts {
     static Applier.Result replay(GroupState state, long index, byte[] batch) {
         var in = new ByteReader(batch, 1, batch.length - 1);
         var applier = new Applier(state, index, in.readVarint());
-        var rules = new Rules(state, in.readVarint());
+        var rules = new Rules(state, new Effort(state, true), in.readVarint());
         List<Command> commands = Command.readAll(in);
         List<@Nullable Vote> votes = new ArrayList<>();
         for (Command command : commands) {
@@ -52,7 +52,7 @@ final class LoggedAttempts {
         if (vote instanceof Vote.No no) {
             applier.apply(new Command.Deny(id, no.denial()));
         } else if (vote instanceof Vote.Yes yes) {
-            applier.apply(new Command.Prepare(command.groups(), command.attempt(), yes.proposal()));
+            applier.apply(new Command.Prepare(command.groups(), command.attempt(), yes.proposal(), command.author()));
         } else if (vote instanceof Vote.Committed committed) {
             applier.commit(command.attempt(), committed.time(), command.groups());
         }

@@ -2,9 +2,9 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Prefetcher;
-import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prefetches the objects of the commands that are about to be decided or applied. It only reads, so no rule of the protocol rests on it. */
 final class Lookahead {
+    private static final int MAX_ITEMS = 128;
+
     private final GroupState state;
     private final Prefetcher prefetcher = new Prefetcher();
 
@@ -26,16 +28,18 @@ final class Lookahead {
     /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
     <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
         int count = 0;
-        for (Iterator<T> next = items.iterator(); next.hasNext() && !prefetcher.isFull(); count++) {
+        for (Iterator<T> next = items.iterator();
+                next.hasNext() && count < MAX_ITEMS && !prefetcher.isFull();
+                count++) {
             Command command = commandOf.apply(next.next());
             if (command instanceof Command.Validate validate) {
-                add(validate.attempt());
+                addToDecide(validate.attempt());
             } else if (command instanceof Command.Committed committed) {
                 add(committed.entries().changes());
             } else if (command instanceof Command.Commit commit) {
                 Prepared prepared = state.undecided.get(commit.attempt());
                 if (prepared != null) {
-                    add(prepared.attempt());
+                    addToCommit(prepared.attempt());
                 }
             }
         }
@@ -49,23 +53,25 @@ final class Lookahead {
         }
     }
 
-    private void add(Attempt attempt) {
-        for (int i = 0; i < attempt.parts().size() && !prefetcher.isFull(); i++) {
-            add(attempt.parts().get(i));
+    /** A read is mostly settled by the {@link RecentWrites}, and a put or a patch is decided without its object. */
+    private void addToDecide(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            for (Guard guard : part.guards()) {
+                prefetcher.add(state.share(part.share()).objects(), guard.key());
+            }
+            for (Write write : part.writes()) {
+                if (!(write instanceof Change.Put || write instanceof Change.Patch)) {
+                    prefetcher.add(state.share(part.share()).objects(), write.key());
+                }
+            }
         }
     }
 
-    private void add(Part part) {
-        ShareObjects share = state.share(part.share());
-        List<Write> writes = part.writes();
-        List<Span> reads = part.reads();
-        for (int i = 0; i < writes.size() && !prefetcher.isFull(); i++) {
-            share.prefetchFor(writes.get(i), prefetcher);
-        }
-        // Most attempts write just what they have read.
-        for (int i = 0; reads.size() > writes.size() && i < reads.size() && !prefetcher.isFull(); i++) {
-            if (reads.get(i) instanceof Key key) {
-                prefetcher.add(share.objects(), key);
+    private void addToCommit(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            ShareObjects share = state.share(part.share());
+            for (int i = 0; i < part.writes().size() && !prefetcher.isFull(); i++) {
+                share.prefetchFor(part.writes().get(i), prefetcher);
             }
         }
     }

@@ -7,11 +7,13 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.claims.Stakes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
 public final class Prepared {
@@ -21,26 +23,29 @@ public final class Prepared {
     private final List<Integer> groups;
     private final Attempt attempt;
     private final long proposal;
-    private final List<Claim> claims;
-    private final Stakes stakes;
+    private final Author author;
     private final boolean writes;
     private long earliestTime;
     private boolean parked;
 
-    Prepared(List<Integer> groups, Attempt attempt, long proposal) {
+    /** These two are worked out when they are first needed. */
+    private @Nullable List<Claim> claims;
+
+    private @Nullable Stakes stakes;
+
+    Prepared(List<Integer> groups, Attempt attempt, long proposal, Author author) {
+        this.author = author;
         this.groups = groups;
         this.attempt = attempt.detached();
         this.proposal = proposal;
         this.earliestTime = proposal;
 
         id = AttemptId.of(attempt);
-        stakes = new Stakes(this.attempt);
-        claims = withoutCoveredReads(Claim.of(attempt));
         writes = !attempt.writesNothing();
     }
 
     Prepared copy() {
-        var copy = new Prepared(groups, attempt, proposal);
+        var copy = new Prepared(groups, attempt, proposal, author);
         copy.earliestTime = earliestTime;
         copy.parked = parked;
         return copy;
@@ -79,6 +84,10 @@ public final class Prepared {
         return groups;
     }
 
+    public Author author() {
+        return author;
+    }
+
     public long proposal() {
         return proposal;
     }
@@ -107,10 +116,16 @@ public final class Prepared {
     }
 
     Stakes stakes() {
+        if (stakes == null) {
+            stakes = new Stakes(attempt);
+        }
         return stakes;
     }
 
     List<Claim> claims() {
+        if (claims == null) {
+            claims = withoutCoveredReads(Claim.of(attempt));
+        }
         return claims;
     }
 
@@ -130,13 +145,20 @@ public final class Prepared {
         return out -> {
             attempt.writeWithDigest(out.writeInts(groups));
             out.writeVarint(proposal).writeVarint(earliestNow).writeBoolean(parkedNow);
+            author.write(out);
         };
     }
 
     static Prepared read(ByteReader in) {
-        var prepared = new Prepared(in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint());
-        prepared.earliestTime = in.readVarint();
-        prepared.parked = in.readBoolean();
+        List<Integer> groups = in.readList(ByteReader::readInt);
+        Attempt attempt = Attempt.readWithDigest(in);
+        long proposal = in.readVarint();
+        long earliestTime = in.readVarint();
+        boolean parked = in.readBoolean();
+        // The checkpoints of folder format 5 end here.
+        var prepared = new Prepared(groups, attempt, proposal, in.hasMore() ? Author.read(in) : Author.UNKNOWN);
+        prepared.earliestTime = earliestTime;
+        prepared.parked = parked;
         return prepared;
     }
 }

@@ -29,10 +29,10 @@ final class Rules {
     private final Rehearsal rehearsal;
     private final long earliestProposal;
 
-    Rules(GroupView view, long earliestProposal) {
+    Rules(GroupView view, Effort effort, long earliestProposal) {
         this.view = view;
         this.earliestProposal = earliestProposal;
-        effort = new Effort(view);
+        this.effort = effort;
         validator = new Validator(view);
         rehearsal = new Rehearsal(view::share);
     }

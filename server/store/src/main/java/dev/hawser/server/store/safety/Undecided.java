@@ -32,6 +32,9 @@ public final class Undecided {
     /** It is a tree, because a writer could choose keys that all hash alike. */
     private final Map<Place, CounterStakes> counters = new TreeMap<>(BY_PLACE);
 
+    /** The marks and counters are filled only once somebody asks for them, which on a follower nobody does. */
+    private boolean isIndexed;
+
     private record Place(int share, Key key) {}
 
     public @Nullable Prepared get(AttemptId id) {
@@ -54,11 +57,25 @@ public final class Undecided {
     }
 
     public ClaimTable<Prepared> marks() {
+        indexAll();
         return marks;
     }
 
     void add(Prepared prepared) {
         invariant(attempts.put(nameOf(prepared.id()), prepared) == null, "%s is prepared twice", prepared.id());
+        if (isIndexed) {
+            index(prepared);
+        }
+    }
+
+    private void indexAll() {
+        if (!isIndexed) {
+            isIndexed = true;
+            attempts.values().forEach(this::index);
+        }
+    }
+
+    private void index(Prepared prepared) {
         marks.add(prepared.claims(), prepared);
         for (Place place : countersOf(prepared)) {
             counters.computeIfAbsent(place, unused -> new CounterStakes())
@@ -67,6 +84,7 @@ public final class Undecided {
     }
 
     CounterStakes stakesIn(int share, Key key) {
+        indexAll();
         CounterStakes stakes = counters.get(new Place(share, key));
         return stakes != null ? stakes : new CounterStakes();
     }
@@ -86,6 +104,8 @@ public final class Undecided {
         Prepared prepared = get(id);
         if (prepared != null) {
             attempts.remove(nameOf(id));
+        }
+        if (prepared != null && isIndexed) {
             marks.remove(prepared.claims(), prepared);
             for (Place place : countersOf(prepared)) {
                 CounterStakes stakes = stakesIn(place.share, place.key);

@@ -103,7 +103,9 @@ public final class Validator {
             ShareView share = state.share(part.share());
             boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
-                Key written = share.writtenAfter(read, attempt.snapshot());
+                boolean isUntouched =
+                        read instanceof Key key && !state.mayBeWrittenAfter(part.share(), key, attempt.snapshot());
+                Key written = isUntouched ? null : share.writtenAfter(read, attempt.snapshot());
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
                 }

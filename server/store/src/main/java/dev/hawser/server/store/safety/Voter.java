@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Tally;
 import dev.hawser.server.store.log.Command;
@@ -69,9 +70,10 @@ public final class Voter {
      * Returns the command that has the log vote on an attempt. If all the other groups have voted yes already, this group's vote is
      * the decision, and the command then carries their highest proposal so that it can commit at once.
      */
-    public Command.Validate validation(List<Integer> groups, Attempt attempt, boolean mayWait, @Nullable Tally others) {
+    public Command.Validate validation(
+            List<Integer> groups, Attempt attempt, Author author, boolean mayWait, @Nullable Tally others) {
         return new Command.Validate(
-                groups, attempt, mayWait, others == null ? 0 : others.proposalOfAllBut(group, groups));
+                groups, attempt, mayWait, others == null ? 0 : others.proposalOfAllBut(group, groups), author);
     }
 
     /**

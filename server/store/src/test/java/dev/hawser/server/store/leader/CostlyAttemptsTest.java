@@ -17,6 +17,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
@@ -137,7 +138,8 @@ class CostlyAttemptsTest {
     }
 
     private void submit(Attempt attempt) {
-        leader.handle(LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false, List.of(), 0, 0));
+        leader.handle(
+                LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false, List.of(), 0, 0, Author.UNKNOWN));
     }
 
     private void check(Attempt attempt) {

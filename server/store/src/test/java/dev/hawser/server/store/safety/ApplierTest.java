@@ -18,6 +18,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToLane;
@@ -178,7 +179,7 @@ class ApplierTest {
     @Test
     void aPreparedAttemptDoesNotKeepItsBatchAlive() {
         ByteWriter out = new Batch.Header(1, 0, 1, 10, 0).write(new ByteWriter());
-        new Command.Prepare(List.of(1, 2), group.attempt(put(A)), 11).write(out);
+        new Command.Prepare(List.of(1, 2), group.attempt(put(A)), 11, Author.UNKNOWN).write(out);
         var batch = new WeakReference<>(applyAndReturn(out.takeArray()));
 
         System.gc();

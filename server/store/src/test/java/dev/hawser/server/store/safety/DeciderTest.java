@@ -12,6 +12,7 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class DeciderTest {
     private static final Key A = Key.of("a");
     private static final Key B = Key.of("b");
+    private static final long NOON = 1_799_409_600_000_000L;
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final GroupState state = group.state();
@@ -105,12 +107,27 @@ class DeciderTest {
         assertThat(state.undecided().all()).isEmpty();
     }
 
+    @Test
+    void theLogSaysWhoMadeACommitAndWhen() {
+        var author = new Author("crane-7", "move");
+        propose(new Command.Validate(List.of(1), group.attempt(put(A)), true, 0, author));
+        propose(new Command.Validate(List.of(1, 2), group.attempt(put(B)), true, 0, author));
+        Batch first = Batch.decode(proposed.element());
+        applyNext();
+        applyNext();
+        group.restartFromCheckpoint();
+
+        assertThat(first.header().timeOfDayMicros()).isEqualTo(NOON);
+        assertThat(((Command.Committed) first.effects().get(0)).author()).isEqualTo(author);
+        assertThat(group.state().undecided().all()).extracting(Prepared::author).containsExactly(author);
+    }
+
     private static Command validate(Attempt attempt) {
         return new Command.Validate(List.of(1), attempt, true);
     }
 
     private void propose(Command command) {
-        Decider.Draft draft = decider.begin(10, 0, 0);
+        Decider.Draft draft = decider.begin(10, 0, NOON);
         draft.decide(command);
         proposed.add(draft.finish());
     }
