@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param headroomFactor how many mean waits for votes a busy group proposes ahead. Most votes are in by then
  * @param slowTurnFactor a turn is slow beside another if its lease is over so many times as long
  * @param restFactor keys rest from slow turns so many times as long as one took. Quick writers then keep over half their rate
+ * @param pipelinedCommands so many commands get a batch without waiting for the one in flight. At a port's peak they take 2 ms to arrive
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
@@ -34,6 +35,7 @@ public record StoreSettings(
         double headroomFactor,
         int slowTurnFactor,
         int restFactor,
+        int pipelinedCommands,
         int feedTailBytes,
         int chunkBytes) {
 
@@ -61,6 +63,7 @@ public record StoreSettings(
             /* headroomFactor= */ 1.3,
             /* slowTurnFactor= */ 3,
             /* restFactor= */ 2,
+            /* pipelinedCommands= */ 128,
             /* feedTailBytes= */ 8 << 20,
             /* chunkBytes= */ 512 << 10);
 

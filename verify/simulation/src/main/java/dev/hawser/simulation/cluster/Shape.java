@@ -181,6 +181,7 @@ public record Shape(
                 usual.headroomFactor(),
                 usual.slowTurnFactor(),
                 usual.restFactor(),
+                dice.oneOf(1, 2, usual.pipelinedCommands()),
                 (int) dice.scaled(500, 200_000),
                 (int) dice.scaled(64, 8_000));
     }

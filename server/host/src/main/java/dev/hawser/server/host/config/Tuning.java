@@ -57,6 +57,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.headroomFactor(),
                         store.slowTurnFactor(),
                         store.restFactor(),
+                        store.pipelinedCommands(),
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
