@@ -90,7 +90,7 @@ each the mean of its last two rounds. Runs of one build differ by up to half, so
 
 We had expected the first step to cost the leader little. But it went down each tree once to decide and once to apply, a round apart.
 In the last row the leader spends 49% on applying (trees 40, ledger 6), 27% on deciding, which is about 2.3 µs, 14% on taking and answering attempts, and 6% on emptying the table.
-The authors came after these runs, and the harness has no commits across groups, so followers' not indexing marks is unmeasured. So are lists, which now copy a path of the tree in each batch.
+The harness has empty authors and no commits across groups, so followers' not indexing marks is unmeasured. So are lists, which now copy a path of the tree in each batch.
 
 Real servers on a shared host with 32 cores, three alternated runs of 8 s each, all without a violation. Commits a second:
 

@@ -26,8 +26,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,8 @@ final class Specimens {
                 list.add(make(generic.getActualTypeArguments()[0]));
             }
             return list;
+        } else if (type instanceof ParameterizedType generic && generic.getRawType() == NavigableSet.class) {
+            return new TreeSet<>(List.of(make(generic.getActualTypeArguments()[0])));
         } else if (type instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
             Type[] types = generic.getActualTypeArguments();
             return Map.of(make(types[0]), make(types[1]));
