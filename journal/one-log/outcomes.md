@@ -57,7 +57,7 @@ The first version had no last acknowledgement. A program that makes one burst of
 
 Elsewhere it costs:
 
-- A delivered id of the library resolves as *expired*, and a recovery can no longer name a torn commit of such an id that is more than a few seconds old.
+- A delivered id of the library resolves as *expired*, and a recovery can no longer name a torn commit of such an id that is more than a few seconds old. In two lossy recoveries on real servers, 10 of 38 and 159 of 208 torn commits went unnamed; the lossy shares are still named and closed.
 - A verdict that is never acknowledged takes 112 bytes and not 11, for a day if it is a commit. Those are the unknowns, and the last calls of a process that is killed.
 - A connection that uses both kinds of id has two origins, and counts as two processes in the heat of a key.
 

@@ -187,11 +187,10 @@ class DeliveredOutcomesTest {
         assertThat(resolve(own)).isInstanceOf(Resolution.Committed.class);
     }
 
-    /** The second group stays prepared, and in the end parks the attempt, while the first commits it and hears that it was delivered. */
+    /** Each group in turn stays prepared, and in the end parks the attempt, while the other commits it and hears that it was delivered. */
     @Test
     void aDeliveredCommitIsKeptForAPartnerThatHasYetToDecideIt() {
         begin(Shape.plain(3, 3, 2));
-        boolean delivered = false;
         for (String deaf : story.shares) {
             Runnable mend = story.loseBallotsTo(deaf);
             var call = office.hawser().runAsync(DURABLE, this::addEverywhere);
@@ -202,13 +201,12 @@ class DeliveredOutcomesTest {
                         tx -> office.share(share).counter("other").add(tx, 1)));
                 story.passMillis(1_000);
             }
-            delivered |= call.isDone() && call.join() instanceof Outcome.Committed<?>;
+            assertThat(call).isCompletedWithValueMatching(Outcome.Committed.class::isInstance);
             mend.run();
             story.passMillis(3_000);
         }
 
-        assertThat(delivered).isTrue();
-        assertThat(counts()).hasSize(2).containsOnly(counts().get(0)).doesNotContain(0L);
+        assertThat(counts()).containsExactly(2L, 2L);
     }
 
     private TransactionId commitUnheard(Consumer<Transaction> body) {
