@@ -300,6 +300,7 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
+            <arg>-Werror</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>
             <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.hawser ${errorprone.checks}</arg>
