@@ -204,12 +204,6 @@ public final class Values {
         return new String(utf8.array(), utf8.offset(), utf8.length(), StandardCharsets.UTF_8);
     }
 
-    /** Compares as {@link Arrays#compareUnsigned(byte[], byte[])} does. */
-    public static int compare(Slice left, byte[] right) {
-        return Arrays.compareUnsigned(
-                left.array(), left.offset(), left.offset() + left.length(), right, 0, right.length);
-    }
-
     public static boolean same(Slice left, Slice right) {
         return Arrays.equals(
                 left.array(),
