@@ -3,7 +3,7 @@ package dev.hawser.client.mapping;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,58 +58,74 @@ final class WeakIdentityMap<V> {
         }
     }
 
-    /** A hash table by identity, with linear probing. It is never more than half full. */
+    /**
+     * Entries in the order of their arrival, and an index of them with linear probing, which is never more than half full. The
+     * collector must visit every entry, and does so much faster in that order than in the order of their hashes. See
+     * {@code journal/one-log/client.md}.
+     */
     private static final class Stripe<V> {
-        private static final int LEAST_SLOTS = 16;
+        private static final int LEAST_ENTRIES = 8;
 
-        private @Nullable Entry<V>[] slots = newSlots(LEAST_SLOTS);
-        private int count;
+        private List<Entry<V>> entries = new ArrayList<>(LEAST_ENTRIES);
+
+        /** A slot's low bits count the entries through its own. The others are from the hash, so a search seldom loads a wrong entry. */
+        private int[] index = new int[2 * LEAST_ENTRIES];
 
         synchronized void add(Entry<V> entry) {
-            if (2 * count >= slots.length) {
+            if (2 * entries.size() >= index.length) {
                 dropTheDead();
             }
-            place(entry);
+            entries.add(entry);
+            place(entry.hash, entries.size());
         }
 
         synchronized @Nullable Entry<V> find(Object instance, int hash) {
-            for (int slot = firstSlot(hash); ; slot = nextSlot(slot)) {
-                Entry<V> entry = slots[slot];
-                if (entry == null || (entry.hash == hash && entry.refersTo(instance))) {
-                    return entry;
+            for (int slot = firstSlot(hash); index[slot] != 0; slot = nextSlot(slot)) {
+                if (((index[slot] ^ hash) & ~mask()) == 0) {
+                    Entry<V> entry = entries.get((index[slot] & mask()) - 1);
+                    if (entry.refersTo(instance)) {
+                        return entry;
+                    }
                 }
             }
+            return null;
         }
 
+        /** Changes nothing until it has all the memory that it needs. */
         private void dropTheDead() {
-            List<Entry<V>> alive = Arrays.stream(slots)
-                    .filter(entry -> entry != null && !entry.refersTo(null))
-                    .toList();
-            slots = newSlots(Math.max(LEAST_SLOTS, 4 * Integer.highestOneBit(alive.size() * 3 / 2)));
-            count = 0;
-            alive.forEach(this::place);
+            var alive = new ArrayList<Entry<V>>();
+            for (Entry<V> entry : entries) {
+                if (!entry.refersTo(null)) {
+                    alive.add(entry);
+                }
+            }
+            int room = Math.max(LEAST_ENTRIES, 2 * Integer.highestOneBit(alive.size() * 3 / 2));
+            alive.ensureCapacity(room);
+            index = new int[2 * room];
+            entries = alive;
+            for (int i = 0; i < alive.size(); i++) {
+                place(alive.get(i).hash, i + 1);
+            }
         }
 
-        private void place(Entry<V> entry) {
-            int slot = firstSlot(entry.hash);
-            while (slots[slot] != null) {
+        private void place(int hash, int number) {
+            int slot = firstSlot(hash);
+            while (index[slot] != 0) {
                 slot = nextSlot(slot);
             }
-            slots[slot] = entry;
-            count++;
+            index[slot] = (hash & ~mask()) | number;
         }
 
         private int firstSlot(int hash) {
-            return (hash >>> STRIPE_BITS) & (slots.length - 1);
+            return (hash >>> STRIPE_BITS) & mask();
         }
 
         private int nextSlot(int slot) {
-            return (slot + 1) & (slots.length - 1);
+            return (slot + 1) & mask();
         }
 
-        @SuppressWarnings("unchecked") // No generic array can be made, and this one never leaves the class.
-        private static <V> @Nullable Entry<V>[] newSlots(int size) {
-            return (Entry<V>[]) new Entry<?>[size];
+        private int mask() {
+            return index.length - 1;
         }
     }
 }
