@@ -79,7 +79,8 @@ final class FieldCursor {
             while (old.nameStart != NO_NAME && old.compareName(after, nameStart, nameEnd) < 0) {
                 old.remove(patch);
             }
-            if (!old.reaches(after, nameStart, nameEnd) || !old.skipValueAndMatch(after, valueStart, fresh.position())) {
+            if (!old.reaches(after, nameStart, nameEnd)
+                    || !old.skipValueAndMatch(after, valueStart, fresh.position())) {
                 patch.writeRaw(after, start, fresh.position() - start);
             }
         }

@@ -67,7 +67,7 @@ final class Delivery {
     void resolve(Consumer<ToProcess.Resolved> onResolved) {
         if (resolution == null) {
             Submission open = Objects.requireNonNull(submission);
-            Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt, open.message.length));
+            Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt, open.bytes));
             resolution = calls.requests.send(
                     number -> new ToGateway.Resolve(number, call.id, open.attempt.number(), fingerprint),
                     ToProcess.Resolved.class,
@@ -88,7 +88,7 @@ final class Delivery {
         submission = next;
         value = nextValue;
         thrown = nextThrown;
-        return calls.admission.retain(next.message.length);
+        return calls.admission.retain(next.bytes);
     }
 
     void release() {
@@ -100,7 +100,7 @@ final class Delivery {
             resolution = null;
         }
         if (submission != null) {
-            calls.admission.retain(-submission.message.length);
+            calls.admission.retain(-submission.bytes);
             submission = null;
         }
     }
@@ -113,7 +113,7 @@ final class Delivery {
 
     void send() {
         Submission attempt = Objects.requireNonNull(submission);
-        attempts.open(attempt.attempt.number(), !attempt.attempt.writesNothing());
+        attempts.open(attempt.attempt.number(), attempt.writes);
         sentMicros = calls.loop.nowMicros();
         sendCopy(sentMicros);
     }

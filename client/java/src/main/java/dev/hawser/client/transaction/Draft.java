@@ -41,6 +41,9 @@ final class Draft implements RawTransaction {
     private final Thread owner = Thread.currentThread();
     private volatile boolean over;
 
+    /** A view in which nothing that the run has read is overwritten. The loop often has the same one as the body's thread had. */
+    private View currentIn;
+
     /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
     private @Nullable Stop stop;
 
@@ -61,6 +64,7 @@ final class Draft implements RawTransaction {
         this.run = run;
         this.closingsBefore = views.closings();
         this.snapshot = views.latest();
+        this.currentIn = snapshot;
         this.views = views;
     }
 
@@ -91,6 +95,7 @@ final class Draft implements RawTransaction {
             lostOn = overwrittenIn(views.latest());
             // The body may read more, which has not been compared with this view.
             touches.values().forEach(touch -> touch.unchangedIn = touch.writer.base());
+            currentIn = snapshot;
         }
         return lostOn != null;
     }
@@ -164,6 +169,9 @@ final class Draft implements RawTransaction {
     /** Returns a key that the run read and that has another value in the view, or null. */
     @Nullable
     ShareKey overwrittenIn(View view) {
+        if (view.equals(currentIn)) {
+            return null;
+        }
         for (Touch touch : touches.values()) {
             ShareCopy copy = view.find(touch.share.name());
             if (copy != null && !copy.equals(touch.unchangedIn)) {
@@ -174,6 +182,7 @@ final class Draft implements RawTransaction {
                 touch.unchangedIn = copy;
             }
         }
+        currentIn = view;
         return null;
     }
 

@@ -31,6 +31,11 @@ final class Submission {
 
     final Attempt attempt;
     final byte[] message;
+
+    // The loop asks for these two often, and would else wait for memory that another core wrote.
+    final int bytes;
+    final boolean writes;
+
     final List<ShareHandle> shares = new ArrayList<>(2);
 
     /** The single keys that it uses, by how. */
@@ -85,6 +90,8 @@ final class Submission {
                             .formatted(out.size(), Attempt.MAX_BYTES));
         }
         message = out.toArray();
+        bytes = message.length;
+        writes = !attempt.writesNothing();
     }
 
     /** The groups are part of the message, so that every copy of the attempt goes to the same ones, whichever gateway passes it on. */
@@ -121,13 +128,12 @@ final class Submission {
 
     /** Tells whether it writes on the strength of what it read, and so is likely to lose if its snapshot is stale. */
     boolean readsAndWrites() {
-        return !attempt.writesNothing()
-                && attempt.parts().stream().anyMatch(part -> !part.reads().isEmpty());
+        return writes && attempt.parts().stream().anyMatch(part -> !part.reads().isEmpty());
     }
 
     /** Returns the time that its size may add to its way, at ten bytes a microsecond. A large attempt is slow without any queue. */
     long transferMicros() {
-        return message.length / 10;
+        return bytes / 10;
     }
 
     /** Returns one of the single keys that it reads, by preference one that it also writes, or null. */
