@@ -73,6 +73,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [one-log](one-log/README.md) | Why should one log carry a whole port, and what must change before it can? |
 | [one-log/effects](one-log/effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? |
 | [one-log/outcomes](one-log/outcomes.md) | When may an outcome be forgotten? |
+| [one-log/client](one-log/client.md) | Where does the Java client spend its time on a move? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |
 | [leaders-writes](leaders-writes.md) | What kept a leader's thread busy, and where did the packets go? |
