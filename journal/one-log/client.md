@@ -1,6 +1,6 @@
 # A cheaper Java client
 
-**The client is still dear.** Three changes take about 6% of its time and 17% of its garbage.
+**The client is still dear.** Three changes take about 6% of its time and 17% of its garbage. The largest cost, a weak reference for every record that is read, cannot go without a change to the mapping's rules.
 
 ## Method
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("UnusedMethod") // The code of these records is read, and never run.
 class UntouchedFieldsTest {
     @Test
     void aRecordWithoutCodeTouchesNothing() {

@@ -240,6 +240,7 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void aNestedRecordThatAConstructorHasRebuiltIsNotTakenAsNew() throws Exception {
         record Tidy(int bay, KnownBox box) {
+            @SuppressWarnings("UnusedMethod") // The mapper calls it.
             Tidy {
                 box = new KnownBox("no. " + box.number().charAt(box.number().length() - 1), box.weight());
             }

@@ -126,7 +126,7 @@ final class Rests {
     /** Returns the rest that the holder would owe if its turn ended now, or null. A usual turn is over too soon to be searched for. */
     private @Nullable Rest restAfter(Ticket holder, long nowMicros) {
         long heldMicros = nowMicros - holder.grantedAtMicros;
-        if (heldMicros <= Math.max(AskTurn.SPARE_LEASE_MICROS, settings.slowTurnFactor() * quickTurnMicros)
+        if (heldMicros <= Math.max((double) AskTurn.SPARE_LEASE_MICROS, settings.slowTurnFactor() * quickTurnMicros)
                 || !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
             return null;
         }

@@ -157,7 +157,7 @@ class DecidingAheadTest {
                 parts.add(new Part(share, some(1, this::read), some(0, this::guard), some(2, this::write)));
             }
             var id = new TxId(1 + random.nextInt(2), sent.size(), state.last() + 1);
-            long snapshot = Math.max(0, state.closed().lowest() - random.nextInt(2) * random.nextInt(30));
+            long snapshot = Math.max(0, state.closed().lowest() - (long) random.nextInt(2) * random.nextInt(30));
             return send(new Attempt(id, 1, 0, snapshot, 0, parts), random.nextInt(4) == 0 ? List.of(1, 2) : List.of(1));
         }
 
