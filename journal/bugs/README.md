@@ -90,9 +90,11 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
+| [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | open |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
 | [A new group refuses honest ids as used](a-new-group-refuses-honest-ids.md) | K13 P8 | wrong answer | fixed |
 | [A React page shows one container in two slots while an object is in doubt](a-page-shows-a-container-twice.md) | T1 | wrong answer | fixed |
+| [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A second open gives a stale copy, in Java](a-second-open-is-stale-in-java.md) | none | wrong answer | fixed |
 | [A second open returns a stale copy, in TypeScript](a-second-open-is-stale-in-typescript.md) | T11 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
@@ -229,12 +231,13 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
-| [While one group is down, outcomes fill the heaps and the healthy groups refuse writes](a-long-outage-fills-the-heaps.md) | none | broken promise | open |
+| [While one group is down, outcomes fill the heaps and the healthy groups refuse writes](a-long-outage-fills-the-heaps.md) | none | broken promise | fixed |
 | [A long transaction on an unavailable share gives a false reason](a-long-transaction-on-a-lost-share.md) | T15 | broken promise | fixed |
 | [A move fails the writers of a busy share](a-move-fails-the-writers-of-a-busy-share.md) | K15 | broken promise | fixed |
 | [A move to another gateway threw away an answer that was on its way](a-move-throws-an-answer-away.md) | none | broken promise | partly fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
+| [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | open |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | open |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | partly fixed |
