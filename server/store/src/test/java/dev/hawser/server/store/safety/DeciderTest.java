@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,27 @@ class DeciderTest {
 
         assertThat(applyNext()).isInstanceOf(Vote.Committed.class).isEqualTo(first);
         assertThat(state.share(ScriptedGroup.SHARE).objectAt(A)).isEqualTo(Counter.holding(1));
+    }
+
+    /** Nothing may merge the adds early. Validating one would, and so would the leader's check of a batch's first writes. */
+    @Test
+    void anAddThatHasBeenAppliedIsNotCountedAgain() {
+        List<Attempt> adders = Stream.of(B, B.successor())
+                .map(prefix -> group.attempt(Stream.concat(
+                                IntStream.range(0, 100).mapToObj(key -> put(prefix.plusLong(key + 1L))),
+                                Stream.of(new Change.Add(A, 1)))
+                        .toArray()))
+                .toList();
+        for (Attempt adder : adders) {
+            propose(new Command.Validate(List.of(1, 2), adder, false));
+            assertThat(applyNext()).isInstanceOf(Vote.Yes.class);
+        }
+        adders.forEach(adder -> propose(new Command.Commit(AttemptId.of(adder), 20)));
+        applyNext();
+        propose(validate(group.attempt(new Guard.Between(A, 2, 2), put(B))));
+        applyNext();
+
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
     }
 
     @Test
