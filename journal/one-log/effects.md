@@ -76,6 +76,18 @@ to the thread that writes the history, at no cost but the references. That also 
   The check is not logged, as a wrong one would then stop every replica at every replay.
 - Two simulated clusters in three cut a batch at one or two waiting commands, so several are usually in flight.
 - The saved folders of 0.3.0 replay through `LoggedAttempts`.
+- Eleven [traps](../traps) were planted. The ten older ones that had to be rewritten are all still caught.
+
+| Trap | Caught by |
+|---|---|
+| 100, 101, 102, 103: a read, a range, a guard or a place misses the uncommitted writes | seeds 1, 1, 1 and 4 |
+| 104: an attempt passes an uncommitted fence | seed 2 |
+| 105: no no is logged | seed 17 |
+| 106, 107: a new leader starts without the marks, or without the earlier terms' times | seeds 5 and 9 |
+| 108, 109: an arriving share's writes count as old, or a write passes an uncommitted seal | seeds 40 and 50 |
+| 110: an applied write is merged again | **None of 100 seeds, nor `DecidingAheadTest`.** `DeciderTest` now has a story for it |
+
+Trap 110 shows a blind spot. The leader's own check merges the first eight writes of each batch, and simulated batches seldom have more. So merging late is hardly simulated.
 
 ## Numbers
 
