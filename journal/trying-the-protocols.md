@@ -52,6 +52,10 @@ Six more recoveries with one disk lost each said that nothing is lost, and their
 
 The price shows after a loss. When a sole replica was rolled back by three seconds, the report named 49 of 208 torn commits, where it had named all. It said that there may be more, and closed the right shares.
 
+## Batches in flight
+
+With several batches in flight, ten faults each left 39,444 commits in one group and 31,831 in three right, and all 217 unknowns resolved. An upgrade amid a drain and four more recoveries lost nothing. The client's later changes for speed were in none of these runs.
+
 ## Not tried
 
 Kubernetes, secured clusters, five replicas, the TypeScript client, and disks that lose unsynced writes. No kill fell into the moment in which a folder of 0.3.0 has the files of a changeover, or into the raising of its format.
