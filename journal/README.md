@@ -73,6 +73,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [one-log](one-log/README.md) | Why should one log carry a whole port, and what must change before it can? |
 | [one-log/effects](one-log/effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? |
 | [one-log/outcomes](one-log/outcomes.md) | When may an outcome be forgotten? |
+| [one-log/feeds](one-log/feeds.md) | How can followers feed the gateways, and keep the leader quiet? Not merged: it has a patch. |
 | [one-log/client](one-log/client.md) | Where does the Java client spend its time on a move? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |
@@ -101,6 +102,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [changed-tests](changed-tests.md) | Which fault tests and judges changed with the fixes, and are they as strict? Those since 0.3.0 have [a page for each subject](changed-tests). |
 | [trying-the-protocols](trying-the-protocols.md) | What did a stranger find in recovery, witnesses, the set of stores and the log of effects? |
 | [trying-the-clients](trying-the-clients.md) | What did a stranger find in the clients' new rules on unknown fields, guards and plain calls? |
+| [stories-on-their-limits](stories-on-their-limits.md) | Which stories fail with other random draws, and what weakness does each show? |
 | [torture](torture.md) | What did faults against real processes find? |
 | [audit](audit.md) | How can the promises be checked without knowing the implementation? |
 | [verifying-0.2.0](verifying-0.2.0.md) | How was release 0.2.0 checked? |
