@@ -3,7 +3,7 @@
 Does 0.4.0 keep the [65 promises](../docs/promises.md), with its recovery, its set of stores, its witnesses and its log of effects? [The first check](checking-the-promises.md) describes the method, and [verification](../docs/verification.md#each-of-the-65-promises) has the result for each row.
 
 Somebody who wrote none of the code checked each change of protocol soon after it was made. Every server and client was a process of its own. Three or four runs went at a time, on eight cores of a machine whose load average was 40 to 176 for 32 cores.
-Most loads had 15 to 60 s of faults, which is time for only a few. All 126 runs are listed here.
+Most loads had 15 to 60 s of faults, which is time for only a few. All 132 runs are listed here.
 
 **No confirmed commit was lost and no read was wrong within the fault model. But the report of a recovery with loss is incomplete.** No call missed its deadline by more than the 2 s of grace, so no lateness had to be blamed on the load.
 
@@ -43,7 +43,7 @@ The doctor has three more cases. All 21 were caught, on the record of `calm`.
 
 ## Runs that broke no row
 
-These 104 runs made about 510,000 commits. Each is given with its seed, and with its first number of data groups in brackets.
+These 110 runs made about 554,000 commits. Each is given with its seed, and with its first number of data groups in brackets.
 
 | Commit | One group | Several groups |
 |---|---|---|
@@ -56,7 +56,7 @@ These 104 runs made about 510,000 commits. Each is given with its seed, and with
 | `b9618ae0` |  | `hot` 7002 (4), `names` 7004 (3) |
 | `cee68c57` | `expiry` 7003 | `expired-resend` 7002 (3), `leaders` 7004 (2), `recovery-with-loss` 7010 (4), `forgetting` 7003 (3) |
 | `3bed05ac` | `leaders` 8001, `leaders` 7005, `power` 7003, `shared-ids` 7007 | `recovery` 7005 (3), `leaders` 8002 (2), `upgrade` 7010 (3), `halves` 7005 (4), `growth` 7005 (1 to 3) |
-| `49ff34d6` | `forgetting` 7004, `cold-start` 7004, `hot` 7004, `rollback` 7002, `upgrade` 7011 | `last-backup` 7003 (3), `disks` 7003 (3) |
+| `49ff34d6` | `forgetting` 7004, `cold-start` 7004, `hot` 7004, `rollback` 7002, `upgrade` 7011, `mild` 7003, `leaders` 8003, `recovery` 7006 | `last-backup` 7003 (3), `disks` 7003 (3), `names` 7005 (3), `mixed` 7003 (4), `network` 7002 (4) |
 
 ## The other runs
 
