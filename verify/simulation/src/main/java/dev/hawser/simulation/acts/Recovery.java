@@ -97,9 +97,9 @@ public final class Recovery {
     void learnAllOutcomes(SimulatedClient auditor) {
         resolveAll(auditor);
         cluster.await(
-                () -> inFlight().isEmpty(),
+                () -> audit.inFlight().isEmpty(),
                 Stage.RECOVERY_MICROS,
-                () -> "these end, their deadlines being past: " + inFlight());
+                () -> "these end, their deadlines being past: " + audit.inFlight());
         resolveAll(auditor);
     }
 
@@ -113,10 +113,6 @@ public final class Recovery {
                         + unresolved.stream()
                                 .filter(job -> job.fate() == Fate.UNKNOWN)
                                 .toList());
-    }
-
-    private List<Job> inFlight() {
-        return audit.jobs().stream().filter(Job::isInFlight).toList();
     }
 
     /** Conflicts with any mark or turn that is left over, of a reader or of a writer. */

@@ -36,6 +36,7 @@ public final class Audit {
     private final Model model = new Model();
     private final Rivalries rivalries = new Rivalries();
     private final List<Job> jobs = new ArrayList<>();
+    private final List<Job> started = new ArrayList<>();
     private final Map<TransactionId, Long> toldTimes = new HashMap<>();
     private long lastValue;
     private List<Read> finalState = List.of();
@@ -64,6 +65,7 @@ public final class Audit {
 
     private Job start(Job job, TransactionOptions options) {
         finalState = List.of();
+        started.add(job);
         job.start(options);
         return job;
     }
@@ -110,6 +112,11 @@ public final class Audit {
     /** Returns the transactions so far, oldest first. */
     public List<Job> jobs() {
         return Collections.unmodifiableList(jobs);
+    }
+
+    /** Returns the transactions under way, even those that still wait for their first run and so have no id. */
+    public List<Job> inFlight() {
+        return started.stream().filter(Job::isInFlight).toList();
     }
 
     /** Returns the transactions that ended as unknown or lost their sender, and have not been resolved. */
