@@ -4,7 +4,7 @@ import { type Bookmark, writeBookmark } from './bookmark.js';
 import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
-const VERSION = 5;
+const VERSION = 6;
 
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =
