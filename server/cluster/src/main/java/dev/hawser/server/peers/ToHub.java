@@ -9,7 +9,7 @@ import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import java.util.List;
 
-/** What leaders send to the part of a gateway that follows groups. All replicas would send the same entries. */
+/** What replicas send to the part of a gateway that follows groups. All replicas would send the same entries. */
 public sealed interface ToHub extends Message {
     int group();
 
@@ -84,7 +84,8 @@ public sealed interface ToHub extends Message {
      * @param opening tells apart the chunks of two answers to one request, as when two leaders were asked
      * @param data for {@code ShareObjects.load}
      */
-    record CopyChunk(int group, long copy, long opening, int chunk, boolean last, long index, Key from, Slice data)
+    record CopyChunk(
+            int group, long copy, long opening, int chunk, boolean last, long index, long era, Key from, Slice data)
             implements ToHub {
         @Override
         public void write(ByteWriter out) {
@@ -94,7 +95,8 @@ public sealed interface ToHub extends Message {
                     .writeLong(opening)
                     .writeVarint(chunk)
                     .writeBoolean(last)
-                    .writeVarint(index);
+                    .writeVarint(index)
+                    .writeLong(era);
             from.write(out);
             out.writeSlice(data);
         }
@@ -125,6 +127,14 @@ public sealed interface ToHub extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(5).writeVarint(group).writeVarint(round);
+        }
+    }
+
+    /** Goes with the answer to {@code AskLatest}, and asks the gateway to spare the leader packets for the next few ticks. */
+    record Crowded(int group) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(21).writeVarint(group);
         }
     }
 
@@ -169,6 +179,7 @@ public sealed interface ToHub extends Message {
                         in.readInt(),
                         in.readBoolean(),
                         in.readVarint(),
+                        in.readLong(),
                         Key.read(in),
                         in.readSlice());
             case 5 -> new Reached(in.readInt(), in.readVarint());
@@ -177,6 +188,7 @@ public sealed interface ToHub extends Message {
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             case 20 -> new NoCopy(in.readInt(), in.readInt());
+            case 21 -> new Crowded(in.readInt());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

@@ -239,6 +239,7 @@ final class ScriptedLeader {
                     ask.chunk(),
                     isLast,
                     copy.index,
+                    0,
                     Key.EMPTY,
                     Slice.of(copy.chunks.get(ask.chunk()))));
         }

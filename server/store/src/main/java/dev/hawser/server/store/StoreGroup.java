@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
+import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
@@ -22,6 +23,7 @@ import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
+import dev.hawser.server.store.feed.FollowerFeeds;
 import dev.hawser.server.store.leader.Leader;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupCheckpoint;
@@ -43,6 +45,7 @@ public final class StoreGroup {
     private GroupState state;
     private @Nullable Replica replica;
     private @Nullable Leader leader;
+    private @Nullable FollowerFeeds following;
     private @Nullable Timer aging;
     private @Nullable Timer tidying;
     private @Nullable Shares shares;
@@ -96,6 +99,9 @@ public final class StoreGroup {
                         new ToGroup.Version(ask.request(), context.roster().risingVersion()));
             } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
+            } else if (FollowerFeeds.takes(message) && mayFeedAsFollower()) {
+                following = following != null ? following : new FollowerFeeds(context, state, tail);
+                following.handle(server, message);
             }
         });
         var gauge = new AgeGauge(context.settings());
@@ -174,7 +180,15 @@ public final class StoreGroup {
                 && paths.isAnyGatewayServing();
     }
 
+    /** A replica that rejoins may be on an old disk, and one that has stopped may hold commits that its group lacks. */
+    private boolean mayFeedAsFollower() {
+        return !isHeldBack && Objects.requireNonNull(replica).status().role() == ReplicaStatus.Role.FOLLOWER;
+    }
+
     private void tidy() {
+        if (following != null && !following.dropLapsedAndIsInUse()) {
+            following = null;
+        }
         // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
     }
@@ -210,6 +224,9 @@ public final class StoreGroup {
             Applier.Result result = Applier.apply(state, index, command);
             context.clock().onLogged(state.last());
             tail.add(result.step(), context.nowMicros());
+            if (following != null && mayFeedAsFollower()) {
+                following.onApplied();
+            }
             commits += result.commitCount();
             countData();
             // Only the leader knows of the noes that need no record.
@@ -250,6 +267,7 @@ public final class StoreGroup {
                     invariant(leader == null, "a leader is given a checkpoint");
                     droppedBytesOfEarlierStates += state.droppedBytes();
                     state = restored;
+                    following = null;
                     tail.clear();
                     countData();
                     context.clock().onLogged(state.last());
@@ -260,6 +278,7 @@ public final class StoreGroup {
         @Override
         public void onLead(int term) {
             stopLeading();
+            following = null;
             leader = new Leader(context, state, tail, Objects.requireNonNull(replica), term);
             leader.start();
             // Its first attempts must not reach a share whose move the log has lost.

@@ -12,13 +12,16 @@ import java.time.Duration;
  * @param parkAfterMicros how long an undecided attempt may hold back views
  * @param askForVotesMicros how often a leader asks again for a missing vote. Its other waits for votes are multiples of this.
  * @param waitForMarkMicros how long an attempt waits for a prepared one that is in its way, before it is denied
- * @param lingerMicros how long a command that is in no hurry waits for a batch, and how often waits are looked at again
+ * @param lingerMicros how long a command that is in no hurry waits for a batch, how far apart a crowded group's batches are, and
+ *     how often waits are looked at again
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
  * @param maxLagMicros how far in the past a group with a hot key may stamp its commits
  * @param headroomFactor how many mean waits for votes a busy group proposes ahead. Most votes are in by then
  * @param slowTurnFactor a turn is slow beside another if its lease is over so many times as long
  * @param restFactor keys rest from slow turns so many times as long as one took. Quick writers then keep over half their rate
  * @param pipelinedCommands so many commands get a batch without waiting for the one in flight. At a port's peak they take 2 ms to arrive
+ * @param crowdedCommits a sole data group is crowded while so many commits in a tick join a batch that has one already, and most
+ *     writers are occasional
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */
@@ -36,6 +39,7 @@ public record StoreSettings(
         int slowTurnFactor,
         int restFactor,
         int pipelinedCommands,
+        int crowdedCommits,
         int feedTailBytes,
         int chunkBytes) {
 
@@ -64,6 +68,7 @@ public record StoreSettings(
             /* slowTurnFactor= */ 3,
             /* restFactor= */ 2,
             /* pipelinedCommands= */ 128,
+            /* crowdedCommits= */ 200,
             /* feedTailBytes= */ 8 << 20,
             /* chunkBytes= */ 512 << 10);
 

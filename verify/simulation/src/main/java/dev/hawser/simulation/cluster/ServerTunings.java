@@ -62,6 +62,7 @@ final class ServerTunings {
                 /* slowTurnFactor= */ dice.oneOf(0, 1, 3, 1_000),
                 /* restFactor= */ dice.oneOf(0, 2, 1_000),
                 /* pipelinedCommands= */ dice.oneOf(1, 3, 1_000),
+                /* crowdedCommits= */ dice.oneOf(0, 1, 1_000_000),
                 /* feedTailBytes= */ (int) dice.scaled(1, 1 << 24),
                 /* chunkBytes= */ (int) dice.scaled(1, 1 << 20));
     }

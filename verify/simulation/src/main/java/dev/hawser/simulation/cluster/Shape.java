@@ -130,7 +130,7 @@ public record Shape(
                 replicas + (replicas == 5 ? 0 : dice.oneOf(0, 0, 1, 2)),
                 dice.oneOf(0, 0, 1, 2),
                 dice.oneOf(0, 2, 3, 3),
-                dice.oneOf(1, 2, 2, 2, 3, 3, 3, 4, 5, 6),
+                dice.chance(0.5) ? 1 : dice.oneOf(2, 2, 2, 3, 3, 3, 4, 5, 6),
                 dice.between(1, 2),
                 (int) dice.scaled(200, 4_000),
                 (int) dice.scaled(200, 4_000),
@@ -182,6 +182,7 @@ public record Shape(
                 usual.slowTurnFactor(),
                 usual.restFactor(),
                 dice.oneOf(1, 2, usual.pipelinedCommands()),
+                dice.oneOf(0, 0, 0, 1, 1, usual.crowdedCommits()),
                 (int) dice.scaled(500, 200_000),
                 (int) dice.scaled(64, 8_000));
     }

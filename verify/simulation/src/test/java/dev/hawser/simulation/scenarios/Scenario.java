@@ -37,6 +37,7 @@ final class Scenario {
     final Audit audit;
     final List<String> shares;
     private final Map<Integer, Integer> leaders = new HashMap<>();
+    private boolean followersMayFeed;
 
     /** A message of the commit protocol, about to be sent. */
     record Sending(int from, Mailbox to, Message message) {
@@ -59,8 +60,11 @@ final class Scenario {
         cluster = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
-                if (message instanceof ToHub.Feed feed) {
+                followersMayFeed |= message instanceof ToHub.Crowded;
+                if (message instanceof ToHub.Feed feed && !followersMayFeed) {
                     leaders.put(feed.group(), from);
+                } else if (message instanceof ToHub.Latest latest && followersMayFeed) {
+                    leaders.put(latest.group(), from);
                 }
             }
             return true;

@@ -23,7 +23,7 @@ final class FeedCursor {
     /** A hub with more of a group's shares than this takes them all, as the list goes with every acknowledgement. */
     private static final int MAX_LISTED_SHARES = 1_024;
 
-    private final Consumer<ToGroup> leader;
+    private final Consumer<ToGroup> source;
     private FeedFilter filter;
     private long reliedOn;
     private boolean started;
@@ -34,8 +34,8 @@ final class FeedCursor {
     private int stalledTicks;
     private int stallLimitTicks = FIRST_STALL_TICKS;
 
-    FeedCursor(Consumer<ToGroup> leader, long firstFilter) {
-        this.leader = leader;
+    FeedCursor(Consumer<ToGroup> source, long firstFilter) {
+        this.source = source;
         filter = new FeedFilter(firstFilter, List.of());
         reliedOn = firstFilter;
     }
@@ -121,7 +121,7 @@ final class FeedCursor {
         }
     }
 
-    void leaderChanged() {
+    void sourceChanged() {
         stallLimitTicks = FIRST_STALL_TICKS;
         rewind();
     }
@@ -150,6 +150,6 @@ final class FeedCursor {
 
     private void follow(boolean rewind) {
         unacknowledgedBytes = 0;
-        leader.accept(new Follow(started ? index : 0, rewind, filter));
+        source.accept(new Follow(started ? index : 0, rewind, filter));
     }
 }

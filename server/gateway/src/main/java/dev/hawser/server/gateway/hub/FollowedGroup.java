@@ -9,7 +9,6 @@ import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
@@ -23,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +65,7 @@ final class FollowedGroup {
     private final GroupProgress progress;
     private final TailFolder folder;
     private final CopyRoom room;
+    private final FeedSource source;
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
@@ -88,7 +87,7 @@ final class FollowedGroup {
             GroupProgress progress,
             TailFolder folder,
             CopyRoom room,
-            Consumer<ToGroup> leader,
+            FeedSource.Replicas replicas,
             Owner owner,
             Silence silence) {
         this.silence = silence;
@@ -97,9 +96,10 @@ final class FollowedGroup {
         this.progress = progress;
         this.folder = folder;
         this.room = room;
-        this.cursor = new FeedCursor(leader, loop.random().nextLong(1L << 62));
+        this.source = new FeedSource(loop, silence.tickMicros(), replicas, progress, this::onNewSource);
+        this.cursor = new FeedCursor(source::send, loop.random().nextLong(1L << 62));
         this.loop = loop;
-        this.copier = new Copier(loop, leader, room, this::onLoaded, this::onNoRoom);
+        this.copier = new Copier(loop, replicas::sendToLeader, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
     }
 
@@ -242,6 +242,10 @@ final class FollowedGroup {
             return;
         }
         progress.setFed(feed.era(), feed.index());
+        source.onStep();
+        if (feed.era() != feed.previousEra()) {
+            copier.leaderChanged();
+        }
 
         for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
             int id = in.readInt();
@@ -276,8 +280,11 @@ final class FollowedGroup {
         }
     }
 
+    /** A copy of another era than the feed's may be of another history, as the two can come from different replicas. */
     void take(CopyChunk chunk) {
-        copier.take(chunk);
+        if (chunk.era() == progress.fed().era()) {
+            copier.take(chunk);
+        }
     }
 
     void take(ToHub.Missed missed) {
@@ -374,13 +381,25 @@ final class FollowedGroup {
         return closed.ofShare(share.tap().share());
     }
 
+    /** Ends its timer, as the hub is about to forget it. */
+    void discard() {
+        source.reset();
+        shares.values().forEach(HeldShare::discard);
+    }
+
     void onLatest() {
         cursor.onLatest();
+        source.onLatest();
+    }
+
+    private void onNewSource() {
+        cursor.sourceChanged();
     }
 
     void leaderChanged() {
+        source.reset();
         if (isInUse()) {
-            cursor.leaderChanged();
+            cursor.sourceChanged();
             copier.leaderChanged();
         }
     }
@@ -398,6 +417,9 @@ final class FollowedGroup {
         if (!isInUse()) {
             return;
         }
+        if (cursor.isStarted()) {
+            source.tick();
+        }
         cursor.tick();
         progress.setFeedStalled(cursor.isStalled());
         copier.tick();
@@ -410,6 +432,7 @@ final class FollowedGroup {
 
     private void stopIfUnused() {
         if (!isInUse()) {
+            source.reset();
             cursor.stop();
             unclosed.clear();
             settling.clear();

@@ -31,6 +31,7 @@ public final class GroupProgress {
     private volatile Bookmark fed;
     private volatile SignedBookmark lastSigned;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
+    private volatile long crowdedUntilMicros = Long.MIN_VALUE;
     private volatile boolean feedStalled;
     private long highestAskedRound;
     private long highestHeardRound;
@@ -161,6 +162,21 @@ public final class GroupProgress {
     /** Tells whether the group has so much to do that it closes time as fast as it can without being asked. */
     public boolean isBusy(long nowMicros) {
         return nowMicros < busyUntilMicros;
+    }
+
+    /** Tells whether the leader has lately asked to be spared packets. */
+    public boolean isCrowded(long nowMicros) {
+        return nowMicros < crowdedUntilMicros;
+    }
+
+    void setCrowdedUntil(long micros) {
+        crowdedUntilMicros = micros;
+    }
+
+    /** Returns the leader's newest answer to a round, or 0. */
+    long latestTime() {
+        RoundAnswer[] known = answers;
+        return known.length == 0 ? 0 : known[0].time;
     }
 
     void fed(boolean hadEntries, long nowMicros) {

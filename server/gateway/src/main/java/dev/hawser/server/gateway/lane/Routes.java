@@ -80,8 +80,9 @@ public final class Routes {
         long nowMicros = loop.nowMicros();
         for (GroupProgress group : groups) {
             if (group.closed().last() < time && !group.isBusy(nowMicros)) {
-                // Asking for the present costs the leader no more, and serves the next few commits as well.
-                long asked = Math.max(time, clock.now());
+                // A pledge of the present costs the leader no more, and serves the next few commits as well. A sole
+                // group gives no pledges, and would log a batch.
+                long asked = hub.hasSoleGroup() ? time : Math.max(time, clock.now());
                 if (group.claimWant(time, asked)) {
                     send(group.group(), new ToGroup.Want(courier.self(), asked));
                 }
@@ -98,6 +99,11 @@ public final class Routes {
     /** Tells whether a message to the group would probably go unanswered just now. */
     public boolean seemsLeaderless(int group) {
         return paths.group(group).seemsLeaderless();
+    }
+
+    /** See {@link GroupProgress#isCrowded}. */
+    public boolean isCrowded(int group) {
+        return hub.progress(group).isCrowded(loop.nowMicros());
     }
 
     public boolean isUnreachable(int group) {

@@ -58,6 +58,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.slowTurnFactor(),
                         store.restFactor(),
                         store.pipelinedCommands(),
+                        store.crowdedCommits(),
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
                 gateway.withBeat(Micros.ofMillis(beatMillis))

@@ -273,6 +273,7 @@ public final class Copies {
                     latestNumber,
                     isOver(),
                     version.index,
+                    state.eras().at(version.index),
                     from,
                     Slice.of(stretch.chunk()));
         }

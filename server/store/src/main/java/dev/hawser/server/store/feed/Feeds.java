@@ -27,10 +27,21 @@ public final class Feeds {
     private final GroupState state;
     private final FeedTail tail;
     private final Supplier<ClosedTimes> pledge;
-    private final Map<Integer, Follower> followers = new LinkedHashMap<>();
+    private final boolean leads;
+    private final Map<Integer, Receiver> receivers = new LinkedHashMap<>();
 
     /** The pledge gives the closed times for the newest step, which may be later than those that it logged. */
-    public Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge) {
+    public static Feeds ofLeader(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge) {
+        return new Feeds(context, state, tail, pledge, true);
+    }
+
+    /** A follower pledges nothing. Nor does it start a feed afresh, which would make a hub copy shares that the leader could have continued. */
+    static Feeds ofFollower(GroupContext context, GroupState state, FeedTail tail) {
+        return new Feeds(context, state, tail, state::closed, false);
+    }
+
+    private Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge, boolean leads) {
+        this.leads = leads;
         this.pledge = pledge;
         this.context = context;
         this.state = state;
@@ -39,25 +50,33 @@ public final class Feeds {
 
     /** The era is the one in which the hub says that it is, or 0. */
     public void onFollow(int server, ToGroup.Follow follow, long era) {
-        Follower follower = followers.get(server);
-        boolean isNew = follower == null || follow.rewind() || follow.index() == 0;
-        if (follower == null || isNew) {
-            follower = new Follower(server, follow.filter());
-            followers.put(server, follower);
+        Receiver receiver = receivers.get(server);
+        boolean isNew = receiver == null || follow.rewind() || follow.index() == 0;
+        if (receiver == null || isNew) {
+            receiver = new Receiver(server, follow.filter());
+            receivers.put(server, receiver);
         }
-        if (isNew || follower.filter.number() != follow.filter().number()) {
-            follower.filter = follow.filter();
+        if (isNew || receiver.filter.number() != follow.filter().number()) {
+            receiver.filter = follow.filter();
             context.sendToHub(
                     server, new ToHub.FilterSet(context.group(), follow.filter().number()));
         }
-        follower.era = era;
-        follower.acknowledge(follow.index());
-        follower.heardAtMicros = context.nowMicros();
-        send(List.of(follower));
+        receiver.era = era;
+        receiver.acknowledge(follow.index());
+        receiver.heardAtMicros = context.nowMicros();
+        send(List.of(receiver));
+    }
+
+    public void stopFeeding(int server) {
+        receivers.remove(server);
+    }
+
+    boolean isIdle() {
+        return receivers.isEmpty();
     }
 
     public void onApplied() {
-        send(followers.values());
+        send(receivers.values());
     }
 
     /**
@@ -65,59 +84,61 @@ public final class Feeds {
      * now go out ahead of the next turn's grant.
      */
     public void onAppliedInHaste() {
-        Follower own = followers.get(context.courier().self());
+        Receiver own = receivers.get(context.courier().self());
         if (own != null) {
             send(List.of(own));
         }
     }
 
     public void dropLapsed() {
-        followers
+        receivers
                 .values()
-                .removeIf(follower -> context.nowMicros() - follower.heardAtMicros
+                .removeIf(receiver -> context.nowMicros() - receiver.heardAtMicros
                         > context.paths().silence().unreachableMicros());
     }
 
-    private void send(Collection<Follower> receivers) {
+    private void send(Collection<Receiver> some) {
         ClosedTimes pledged = pledge.get();
         Map<Long, FeedEntries> parsedByIndex = new HashMap<>();
-        receivers.forEach(follower -> send(follower, pledged, parsedByIndex));
+        some.forEach(receiver -> send(receiver, pledged, parsedByIndex));
     }
 
-    private void send(Follower follower, ClosedTimes pledged, Map<Long, FeedEntries> parsedByIndex) {
-        while (follower.sentIndex < state.index()) {
-            FeedStep step = follower.sentIndex == 0 ? null : tail.after(follower.sentIndex);
-            if (step == null) {
-                context.sendToHub(follower.server, startFor(follower));
-                follower.acknowledge(state.index());
-            } else if (follower.unacknowledgedBytes < WINDOW_BYTES) {
+    private void send(Receiver receiver, ClosedTimes pledged, Map<Long, FeedEntries> parsedByIndex) {
+        while (receiver.sentIndex < state.index()) {
+            FeedStep step = receiver.sentIndex == 0 ? null : tail.after(receiver.sentIndex);
+            if (step == null && !leads) {
+                return;
+            } else if (step == null) {
+                context.sendToHub(receiver.server, startFor(receiver));
+                receiver.acknowledge(state.index());
+            } else if (receiver.unacknowledgedBytes < WINDOW_BYTES) {
                 FeedEntries entries =
                         parsedByIndex.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
                 var feed = new ToHub.Feed(
                         context.group(),
                         step.previousIndex(),
                         step.index(),
-                        follower.filter.number(),
+                        receiver.filter.number(),
                         step.index() == state.index() ? pledged : step.closed(),
-                        entries.passing(follower.filter),
+                        entries.passing(receiver.filter),
                         step.seals(),
                         state.eras().at(step.previousIndex()),
                         state.eras().at(step.index()));
-                context.sendToHub(follower.server, feed);
-                follower.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);
+                context.sendToHub(receiver.server, feed);
+                receiver.onSent(step.index(), feed.entries().length() + FeedTail.STEP_OVERHEAD_BYTES);
             } else {
                 return;
             }
         }
     }
 
-    private ToHub.FeedStart startFor(Follower follower) {
-        var after = new Bookmark(context.group(), follower.era, state.endOf(follower.era));
+    private ToHub.FeedStart startFor(Receiver receiver) {
+        var after = new Bookmark(context.group(), receiver.era, state.endOf(receiver.era));
         return new ToHub.FeedStart(
                 context.group(), state.index(), state.closed(), state.eras().at(state.index()), after);
     }
 
-    private static final class Follower {
+    private static final class Receiver {
         private record Sent(long index, int bytes) {}
 
         final int server;
@@ -128,7 +149,7 @@ public final class Feeds {
         long unacknowledgedBytes;
         long heardAtMicros;
 
-        Follower(int server, FeedFilter filter) {
+        Receiver(int server, FeedFilter filter) {
             this.server = server;
             this.filter = filter;
         }

@@ -47,6 +47,7 @@ final class AttemptScheduler {
     private final MoveOrders moveOrders;
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
+    private final VoteRoutes voteRoutes;
     private final Map<AttemptId, Request> unanswered = new HashMap<>();
     private final Map<Check, Attempt> unchecked = new HashMap<>();
     private final Map<AttemptId, Request> votingLast = new LinkedHashMap<>();
@@ -62,7 +63,9 @@ final class AttemptScheduler {
             Departures departures,
             MoveOrders moveOrders,
             HotKeys hotKeys,
-            HotObjects hotObjects) {
+            HotObjects hotObjects,
+            VoteRoutes voteRoutes) {
+        this.voteRoutes = voteRoutes;
         this.hotKeys = hotKeys;
         this.context = context;
         this.state = state;
@@ -244,6 +247,7 @@ final class AttemptScheduler {
         // Parts are repeated when the group is slow, so logging one again would add to what made it slow.
         Vote earlier = state.voteOn(request.id);
         if (earlier != null) {
+            request.isRepeat = true;
             answer(request, earlier);
             return;
         }
@@ -272,7 +276,8 @@ final class AttemptScheduler {
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.orderAfter(request.after, command);
-        batcher.log(command, hot ? Haste.OVERTAKE : Haste.NEXT, vote -> onApplied(request, vote));
+        Haste haste = request.hasTurn() ? Haste.NEXT : Haste.PACED;
+        batcher.log(command, hot ? Haste.OVERTAKE : haste, vote -> onApplied(request, vote));
     }
 
     private boolean waitsForMove(Request request) {
@@ -329,7 +334,13 @@ final class AttemptScheduler {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
         ToLane.Voted voted = voted(request.id, vote);
-        request.lanes.forEach(lane -> context.courier().send(lane, voted));
+        for (Mailbox lane : request.lanes) {
+            if (request.isRepeat) {
+                context.courier().send(lane, voted);
+            } else {
+                voteRoutes.send(lane, voted);
+            }
+        }
         if (vote instanceof Vote.No no) {
             hotObjects.lost(no.denial());
         }
@@ -355,6 +366,9 @@ final class AttemptScheduler {
 
         long waitingSinceMicros;
 
+        /** Whether it had its vote already. That may have been lost at a follower, so this one goes directly. */
+        boolean isRepeat;
+
         /** The other groups' votes, if this one votes last. */
         @Nullable
         Tally othersVotes;
@@ -375,6 +389,10 @@ final class AttemptScheduler {
             if (!lanes.contains(lane)) {
                 lanes.add(lane);
             }
+        }
+
+        boolean hasTurn() {
+            return turnRequest >= 0;
         }
 
         boolean hasPartners() {

@@ -1,0 +1,151 @@
+package dev.hawser.server.gateway.hub;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.server.peers.ToGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the replica that feeds the hub. That is a follower while the leader says that it is crowded, and otherwise the leader, since a
+ * follower hears of a commit only with the next batch. All replicas have the same steps, so a change is a rewind and copies nothing.
+ *
+ * <p>A follower is judged only against the leader: it is left if the feed does not soon reach the time with which the leader has answered a
+ * round. Silence merely makes the hub ask early. Otherwise a pause of the leader, or a slow disk, would send all hubs to it at once.
+ */
+final class FeedSource {
+    static final int LEADER = 0;
+
+    /** A crowded group has a step every few milliseconds, so a fifth of a tick is long. */
+    private static final int PATIENCES_PER_TICK = 5;
+
+    /** Each new trial of a follower that lags costs the gateway's views up to a tick, so the time between trials doubles. */
+    private static final int FIRST_SHUN_TICKS = 5;
+
+    private static final int LONGEST_SHUN_TICKS = 160;
+
+    private record Shun(int ticks, long untilMicros) {}
+
+    /** The ways from this hub to one group's replicas. */
+    interface Replicas {
+        /** Returns the followers that could feed this hub, the best first. */
+        List<Integer> followers();
+
+        void sendToFollower(int server, ToGroup message);
+
+        void sendToLeader(ToGroup message);
+
+        /** Begins a round without waiting for the next tick. */
+        void askLatest();
+    }
+
+    private final Loop loop;
+    private final long tickMicros;
+    private final Replicas replicas;
+    private final GroupProgress progress;
+    private final Runnable rewind;
+    private final Map<Integer, Shun> shuns = new HashMap<>();
+    private int source = LEADER;
+    private Timer watch = Timer.NONE;
+    private Timer trial = Timer.NONE;
+    private long fedAtMicros;
+    private long askedAtMicros;
+
+    FeedSource(Loop loop, long tickMicros, Replicas replicas, GroupProgress progress, Runnable rewind) {
+        this.loop = loop;
+        this.tickMicros = tickMicros;
+        this.replicas = replicas;
+        this.progress = progress;
+        this.rewind = rewind;
+    }
+
+    void send(ToGroup message) {
+        if (source == LEADER) {
+            replicas.sendToLeader(message);
+        } else {
+            replicas.sendToFollower(source, message);
+        }
+    }
+
+    void onStep() {
+        fedAtMicros = loop.nowMicros();
+    }
+
+    /** Hears that the leader has answered a round. What has made that answer slow, such as a huge commit, delays the follower too. */
+    void onLatest() {
+        if (source != LEADER && trial.equals(Timer.NONE)) {
+            long dueTime = progress.latestTime();
+            trial = loop.schedule(patienceMicros() + loop.nowMicros() - askedAtMicros, () -> {
+                trial = Timer.NONE;
+                if (progress.closed().last() < dueTime) {
+                    leave();
+                }
+            });
+        }
+    }
+
+    void tick() {
+        askedAtMicros = loop.nowMicros();
+        changeTo(progress.isCrowded(loop.nowMicros()) ? best() : LEADER);
+        if (source != LEADER) {
+            replicas.sendToLeader(new ToGroup.FedBy(source, progress.fed().index()));
+        }
+    }
+
+    /** Lets go of any follower. The caller asks the leader for the feed, if it still wants that. */
+    void reset() {
+        release(LEADER);
+    }
+
+    private int best() {
+        return replicas.followers().stream()
+                .filter(follower ->
+                        !shuns.containsKey(follower) || shuns.get(follower).untilMicros() <= loop.nowMicros())
+                .findFirst()
+                .orElse(LEADER);
+    }
+
+    private void leave() {
+        Shun last = shuns.get(source);
+        boolean isRelapse = last != null && loop.nowMicros() < last.untilMicros() + last.ticks() * tickMicros;
+        int ticks = last != null && isRelapse ? Math.min(2 * last.ticks(), LONGEST_SHUN_TICKS) : FIRST_SHUN_TICKS;
+        shuns.put(source, new Shun(ticks, loop.nowMicros() + ticks * tickMicros));
+        changeTo(LEADER);
+    }
+
+    private void changeTo(int next) {
+        if (next != source) {
+            release(next);
+            rewind.run();
+            if (next != LEADER) {
+                fedAtMicros = loop.nowMicros();
+                watchForSilence();
+            }
+        }
+    }
+
+    private void release(int next) {
+        watch.cancel();
+        trial.cancel();
+        trial = Timer.NONE;
+        if (source != LEADER) {
+            replicas.sendToFollower(
+                    source, new ToGroup.FedBy(next, progress.fed().index()));
+        }
+        source = next;
+    }
+
+    private void watchForSilence() {
+        long leftMicros = fedAtMicros + patienceMicros() / 2 - loop.nowMicros();
+        if (leftMicros <= 0) {
+            askedAtMicros = loop.nowMicros();
+            replicas.askLatest();
+        }
+        watch = loop.schedule(leftMicros > 0 ? leftMicros : tickMicros, this::watchForSilence);
+    }
+
+    private long patienceMicros() {
+        return tickMicros / PATIENCES_PER_TICK;
+    }
+}

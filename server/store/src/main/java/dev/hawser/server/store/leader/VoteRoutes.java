@@ -1,0 +1,109 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.safety.GroupState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Sends votes by way of the follower that feeds their gateway, so that a batch costs the leader a packet for each follower, and not for
+ * each gateway. Such a vote could as well have been sent directly, so to its lane it is only one that the network has delayed.
+ *
+ * <p>A follower learns from the next batch that an entry is committed, so the votes wait for that batch and share its packet.
+ */
+final class VoteRoutes {
+    private static final int LAPSE_TICKS = 3;
+    private static final int USUAL_BYTES = 256;
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final Map<Integer, Route> byGateway = new LinkedHashMap<>();
+    private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
+    private Timer flushing = Timer.NONE;
+
+    private static final class Route {
+        final int follower;
+        /** The votes on steps that the hub is not known to have passed. */
+        final Deque<ToGroup.PassOn> underWay = new ArrayDeque<>();
+
+        long heardAtMicros;
+
+        Route(int follower) {
+            this.follower = follower;
+        }
+
+        void acknowledge(long index) {
+            while (!underWay.isEmpty() && underWay.element().index() < index) {
+                underWay.remove();
+            }
+        }
+    }
+
+    VoteRoutes(GroupContext context, GroupState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    void send(Mailbox lane, ToLane.Voted voted) {
+        if (byGateway.isEmpty() || !byGateway.containsKey(lane.server())) {
+            context.courier().send(lane, voted);
+            return;
+        }
+        if (gathered.isEmpty()) {
+            flushing = context.loop().schedule(context.settings().lingerMicros(), this::flush);
+        }
+        voted.write(gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES)));
+    }
+
+    /** Sends the followers the votes that have been gathered. */
+    void flush() {
+        flushing.cancel();
+        flushing = Timer.NONE;
+        gathered.forEach((lane, votes) -> {
+            Route route = Objects.requireNonNull(byGateway.get(lane.server()));
+            var passOn = new ToGroup.PassOn(state.index(), lane.server(), lane.number(), votes.toSlice());
+            route.underWay.add(passOn);
+            context.sendToReplica(route.follower, passOn);
+        });
+        gathered.clear();
+    }
+
+    /** Hears which replica feeds a gateway, and how far. */
+    void onFedBy(int gateway, int source, long index) {
+        Route route = byGateway.get(gateway);
+        if (route != null) {
+            route.acknowledge(index);
+            if (route.follower != source) {
+                drop(gateway);
+            }
+        }
+        if (source != context.courier().self()) {
+            byGateway.computeIfAbsent(gateway, unused -> new Route(source)).heardAtMicros = context.nowMicros();
+        }
+    }
+
+    void dropLapsed() {
+        long sinceMicros = context.nowMicros() - context.paths().silence().microsOf(LAPSE_TICKS);
+        new LinkedHashMap<>(byGateway).forEach((gateway, route) -> {
+            if (route.heardAtMicros < sinceMicros) {
+                drop(gateway);
+            }
+        });
+    }
+
+    /** The follower may be dead, so the votes that it may still hold are sent again. */
+    private void drop(int gateway) {
+        flush();
+        for (ToGroup.PassOn votes : Objects.requireNonNull(byGateway.remove(gateway)).underWay) {
+            votes.sendBy(context.courier());
+        }
+    }
+}

@@ -1,0 +1,285 @@
+package dev.hawser.simulation.scenarios;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.peers.FeedFilter;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.scenarios.Scenario.Sending;
+import dev.hawser.simulation.world.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One data group has three stores that are gateways too, and four more gateways. Each gateway has one process. */
+class FollowersFeedTest {
+    private final Scenario story = new Scenario(Shape.plain(3, 3, 1).withGatewaysOnStores());
+    private final List<Writer> writers = new ArrayList<>();
+    private final List<Sending> sent = new ArrayList<>();
+    private final int leader;
+    private final SimulatedServer follower;
+    private boolean isFinished;
+
+    FollowersFeedTest() {
+        for (int count = 0; count < 4; count++) {
+            story.cluster.addServer(false, true).start();
+        }
+        story.cluster.awaitReady();
+        for (SimulatedServer gateway : story.cluster.gateways()) {
+            writers.add(new Writer(story, story.shares, List.of(gateway)));
+        }
+        leader = story.leaderOf("share0").id();
+        follower = story.cluster.stores().stream()
+                .filter(store -> store.id() != leader)
+                .findFirst()
+                .orElseThrow();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            Wiretap.unpack(to, parcel).forEach(message -> sent.add(new Sending(from, to, message)));
+            return true;
+        });
+    }
+
+    @Test
+    void underLoadEachFollowerFeedsItsOwnHubAndHalfOfTheOthers() {
+        crowd();
+
+        Map<Integer, Integer> sources = sources();
+        story.cluster.stores().forEach(store -> assertThat(sources).containsEntry(store.id(), store.id()));
+        assertThat(sources.values().stream()
+                        .collect(groupingBy(source -> source, counting()))
+                        .values())
+                .containsExactlyInAnyOrder(1L, 3L, 3L);
+        assertThat(of(ToLane.Voted.class))
+                .isNotEmpty()
+                .allMatch(vote -> vote.from() == sources.getOrDefault(vote.to().server(), 0));
+        assertThat(of(ToHub.Latest.class)).isNotEmpty().allMatch(latest -> latest.from() == leader);
+    }
+
+    @Test
+    void aLoneWriterIsFedByTheLeaderAndGetsNoPledges() {
+        Writer writer = writers.get(writers.size() - 1);
+        writer.repeat("alone", tx -> writer.rewrite(tx, "share0", "n"));
+        story.passMillis(1_000);
+
+        assertThat(writer.commits).isGreaterThan(100);
+        assertThat(of(ToHub.Feed.class)).isNotEmpty().allMatch(feed -> feed.from() == leader);
+        assertThat(of(ToHub.Crowded.class)).isEmpty();
+        assertThat(of(ToHub.Pledge.class)).isEmpty();
+    }
+
+    @Test
+    void hubsReturnToTheLeaderWhenTheLoadEnds() {
+        crowd();
+        finish();
+        story.passMillis(600);
+
+        assertThat(sources().values()).containsOnly(leader);
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+    }
+
+    @Test
+    void aFollowerThatDiesCostsItsGatewaysNoCopyAndNoRepeatedAttempt() {
+        crowd();
+        stopWriterOn(follower);
+        follower.cutPower();
+        story.passMillis(100);
+        finish();
+
+        assertThat(writers).allMatch(writer -> writer.longestWaitMillis() < 50);
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+    }
+
+    @Test
+    void aFollowerThatFallsSlowlyBehindIsLeftThoughItIsNeverSilent() {
+        crowd();
+        Timeline timeline = story.cluster.timeline();
+        long startMicros = timeline.nowMicros();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            boolean isLate = from == follower.id() && to.kind() == Mailbox.Kind.HUB;
+            if (isLate) {
+                timeline.after(
+                        (timeline.nowMicros() - startMicros) / 2,
+                        () -> story.cluster.meshes().deliverLate(from, to, parcel));
+            }
+            return !isLate;
+        });
+        story.passMillis(900);
+        writers.forEach(Writer::resetScore);
+        story.passMillis(100);
+
+        assertThat(sources().values()).doesNotContain(follower.id());
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+        assertThat(writers).allMatch(writer -> writer.commits > 0);
+    }
+
+    @Test
+    void aFollowerFeedsNothingThatIsNotCommitted() {
+        crowd();
+        story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
+        story.passMillis(200);
+
+        long applied = feeds().filter(feed -> feed.from() == leader)
+                .mapToLong(FollowersFeedTest::indexOf)
+                .max()
+                .orElseThrow();
+        assertThat(feeds().filter(feed -> feed.from() != leader))
+                .isNotEmpty()
+                .allMatch(feed -> indexOf(feed) <= applied);
+    }
+
+    @Test
+    void aFollowerFeedsNothingWhileItRejoins() {
+        story.passMillis(500);
+        assertThat(followerAnswersAHub()).isTrue();
+
+        Runnable mend = story.cluster
+                .meshes()
+                .tap((from, to, parcel) ->
+                        to.server() != follower.id() || to.kind() != Mailbox.Kind.RAFT || to.number() == 0);
+        follower.cutPower();
+        follower.start();
+        story.passMillis(2_000);
+        assertThat(followerAnswersAHub()).isFalse();
+
+        mend.run();
+        story.passMillis(2_000);
+        assertThat(followerAnswersAHub()).isTrue();
+    }
+
+    @Test
+    void aNewLeaderCostsNoCopyAndNoCommit() {
+        crowd();
+        stopWriterOn(story.cluster.server(leader));
+        story.cluster.server(leader).cutPower();
+        story.passMillis(1_500);
+        finish();
+
+        assertThat(story.leaderOf("share0").id()).isNotEqualTo(leader);
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+    }
+
+    @Test
+    void aSecondGroupSendsTheHubsBackToTheLeader() {
+        crowd();
+        story.await(writers.get(0).client.hawser().adminAsync("grow", Json.write(Order.forGroups(2))));
+        story.passMillis(700);
+
+        assertThat(sources().values()).containsOnly(story.leaderOf("share0").id());
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+        finish();
+    }
+
+    @Test
+    void writersThatGoFlatOutAreNeverPaced() {
+        startWriters();
+        story.passMillis(500);
+
+        assertThat(writers.stream().mapToInt(writer -> writer.commits).sum()).isGreaterThan(2_000);
+        assertThat(of(ToHub.Crowded.class)).isEmpty();
+    }
+
+    @Test
+    void aStallOfTheLogSendsNoHubToTheLeader() {
+        crowd();
+        Map<Integer, Integer> before = sources();
+        Runnable mend = story.cluster.meshes().tap((from, to, parcel) -> {
+            boolean isHeld = to.server() == leader && to.kind() == Mailbox.Kind.RAFT;
+            if (isHeld) {
+                story.cluster
+                        .timeline()
+                        .after(60_000, () -> story.cluster.meshes().deliverLate(from, to, parcel));
+            }
+            return !isHeld;
+        });
+        story.passMillis(50);
+        mend.run();
+        story.passMillis(200);
+
+        assertThat(feeds())
+                .allMatch(feed -> feed.from() == before.getOrDefault(feed.to().server(), 0));
+    }
+
+    private void startWriters() {
+        for (Writer writer : writers) {
+            for (int count = 0; count < 6; count++) {
+                String name = writers.indexOf(writer) + "-" + count;
+                writer.repeat("crowd", tx -> writer.rewrite(tx, "share0", name));
+            }
+        }
+    }
+
+    private void writeOccasionally(Writer writer, String name) {
+        if (!isFinished) {
+            writer.client.when(
+                    writer.client.hawser().runAsync(tx -> writer.rewrite(tx, "share0", name)),
+                    (outcome, failure) ->
+                            story.cluster.timeline().after(40_000, () -> writeOccasionally(writer, name)));
+        }
+    }
+
+    private void crowd() {
+        for (int count = 0; count < 3 * writers.size(); count++) {
+            writeOccasionally(new Writer(story, story.shares), "occasional-" + count);
+        }
+        startWriters();
+        story.passMillis(500);
+        sent.clear();
+        writers.forEach(Writer::resetScore);
+        story.passMillis(100);
+        assertThat(sources()).containsEntry(follower.id(), follower.id());
+    }
+
+    /** Its process would go to another gateway, with waits of its own. */
+    private void stopWriterOn(SimulatedServer gateway) {
+        writers.remove(story.cluster.gateways().indexOf(gateway)).stop();
+        story.passMillis(20);
+    }
+
+    private void finish() {
+        isFinished = true;
+        writers.forEach(Writer::stop);
+        story.cluster.await(() -> writers.stream().allMatch(Writer::isIdle), 5_000_000, () -> "the writers finish");
+    }
+
+    private boolean followerAnswersAHub() {
+        var parcel = new ByteWriter().writeLong(0);
+        new ToGroup.Follow(1, true, new FeedFilter(0, List.of())).write(parcel);
+        sent.clear();
+        story.cluster.meshes().deliverLate(leader, new Mailbox(follower.id(), Mailbox.Kind.GROUP, 1), parcel.toArray());
+        story.passMillis(10);
+        return of(ToHub.class).anyMatch(answer -> answer.from() == follower.id());
+    }
+
+    /** Returns who has last fed each hub with the first group. */
+    private Map<Integer, Integer> sources() {
+        Map<Integer, Integer> sources = new TreeMap<>();
+        feeds().forEach(feed -> sources.put(feed.to().server(), feed.from()));
+        return sources;
+    }
+
+    private Stream<Sending> feeds() {
+        return sent.stream().filter(sending -> sending.message() instanceof ToHub.Feed feed && feed.group() == 1);
+    }
+
+    private static long indexOf(Sending feed) {
+        return ((ToHub.Feed) feed.message()).index();
+    }
+
+    private Stream<Sending> of(Class<? extends Message> kind) {
+        return sent.stream().filter(sending -> kind.isInstance(sending.message()));
+    }
+}
