@@ -90,7 +90,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
-| [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | open |
+| [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
 | [A new group refuses honest ids as used](a-new-group-refuses-honest-ids.md) | K13 P8 | wrong answer | fixed |
 | [A React page shows one container in two slots while an object is in doubt](a-page-shows-a-container-twice.md) | T1 | wrong answer | fixed |
@@ -237,7 +237,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A move to another gateway threw away an answer that was on its way](a-move-throws-an-answer-away.md) | none | broken promise | partly fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
-| [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | open |
+| [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | partly fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | open |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | partly fixed |

@@ -1,6 +1,6 @@
 # A share that has moved serves on when its former group is stopped
 
-Reports: a review. Harm: wrong answer. State: open.
+Reports: a review. Harm: wrong answer. State: fixed.
 
 **Found by** the author of the witnesses, and confirmed by a story.
 
@@ -8,11 +8,15 @@ Reports: a review. Harm: wrong answer. State: open.
 
 **Cause.** A bookmark is about one group's log, and the new group's has lost nothing. A gateway sends a moved share afresh if the former group has no leader, and cannot tell a stopped group from one that is down.
 
-**What is done.** The commit itself is lost at [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). `status` names the former group and asks for a recovery, which [closes the share](a-recovery-understates-a-rollback.md).
+**Fix.** A store's heartbeat names the groups that it has stopped for lost commits, from the notes on its disk. If any share may have left such a group, every server that hears this ends its sessions and serves only operators (`ForkedGroups`). The heartbeat arrives before the group counts as leaderless, so the witness keeps its view.
+The commit itself is lost at [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model), and a recovery [closes the share](a-recovery-understates-a-rollback.md).
 
-**What is left to try.** To wait for the former group would keep that process's view, but would hold up its share in every ordinary outage, and stop no other process.
-The cure is for the stop to reach the directory, which would close every share that has ever left the group. That needs a new command there, and a directory with a leader.
+**Other options.**
 
-**Test.** `LostHistoryTest.aShareThatHasMovedSinceStopsWithItsFormerGroup` is expected to fail.
+- Waiting for the former group would hold the share up in every ordinary outage, and stop no other process.
+- A command in the directory could close just those shares. It needs a directory with a leader, whose volumes were rolled back too.
+- Stopping the other groups would mark their logs as unsound, so a recovery would name more losses than there are.
 
-**For users.** If most of a group's volumes were rolled back unnoticed and a share has left that group since, a late witness stops only the former group. The share serves on without the lost commits, also to a client that had seen them, until you run the recovery that `status` asks for.
+The price is that unaffected shares close too. The recovery that must follow stops them anyway. A gateway that starts while no replica of the stopped group is in reach has no witness in reach, and serves.
+
+**Test.** `LostHistoryTest.aShareThatHasMovedSinceStopsWithItsFormerGroup`.

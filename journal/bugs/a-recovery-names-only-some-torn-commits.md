@@ -1,6 +1,6 @@
 # A recovery that loses commits names only some of the torn ones
 
-Reports: two trials on real processes. Harm: broken promise. State: open.
+Reports: two trials on real processes. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the protocols, and again by the check of the promises.
 
@@ -8,8 +8,13 @@ Reports: two trials on real processes. Harm: broken promise. State: open.
 
 **Cause.** The report finds torn commits in the ledgers of the groups that kept their part. A ledger now [forgets a commit](../one-log/outcomes.md) once its caller and its partners have it, and a partner can lose it after that.
 
-**What is left to try.** Read the commits across groups from the sealed logs as well, which hold them back to the last checkpoint. Entries that are kept on disk as a history would reach further. Until then, close all shares of a group that has forgotten commits on the word of a log that is now shorter.
+**Fix.** Two changes, of which only the second keeps a container out of two slots.
 
-**Test.** None is expected to fail yet. The simulation demands that every torn commit lies within the shares that are named, and has not met this case. `recovery-with-loss` with seed 7012 of [the promise check](../checking-the-promises-6.md) did.
+1. A recovery forgets no commit across groups while it replays a log. So it names the torn ones back to the partner's last checkpoint.
+2. It closes every share that has been written since the earliest time from which a group may lack commits, unless the share never moved and its group never had a partner. This needs no outcomes, so it covers forgotten commits and moved shares. On a busy cluster it closes nearly all shares. Closing only those of the named commits would be kinder, and wrong whenever one is not named.
 
-**For users.** When `hawser recover` has to accept a loss in a cluster with several groups, it closes every share that may lack a commit, but may list only some of the commits that were torn. Their other halves can be in shares that stay open, so check the closed shares against all others before you reopen them.
+**What is left to try.** Commits from before the partner's checkpoint could be named from the history on disk.
+
+**Test.** `RecoverTest.aTornCommitThatItsPartnerHasForgottenIsNamedAndBothItsSharesAreClosed`. The simulation's `LossCheck` demands that no part of any torn commit is served. It allows an unnamed one only if the report says that some are forgotten, which it now does only for a checkpoint that rests on a lost word, or a group that went on after its loss.
+
+**For users.** When `hawser recover` has to accept a loss in a cluster with several groups, it closes every share that may have or lack a part of a torn commit. It lists the commits themselves only as far back as the logs reach, and not those of shares that have moved since.

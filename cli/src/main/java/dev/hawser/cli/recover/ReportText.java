@@ -29,9 +29,11 @@ record ReportText(Rebuild rebuild) {
         section(
                 text,
                 "These shares may lack commits, and stay closed until 'hawser recover reopen'",
-                losses.shares().stream()
-                        .map(share -> "%s (group %d)".formatted(share.name(), share.group()))
-                        .toList());
+                losses.shares().stream().map(ReportText::describeShare).toList());
+        section(
+                text,
+                "These lack nothing, but may have the other parts of those commits, and are closed too",
+                losses.partners().stream().map(ReportText::describeShare).toList());
         section(
                 text,
                 "These have lost their names",
@@ -46,7 +48,7 @@ record ReportText(Rebuild rebuild) {
                 losses.dropped().stream().map(ReportText::idOf).toList());
         if (directory.layout().groupCount() > 1 && !losses.shares().isEmpty()) {
             text.append(
-                    "%nOther commits of those shares may be torn too: if their outcomes have been forgotten, or their shares have moved since.%n"
+                    "%nOther commits of those shares may be torn too: if they are older than the logs, or their shares have moved since. No other share has a part of one.%n"
                             .formatted());
         }
         return text.toString();
@@ -71,6 +73,10 @@ record ReportText(Rebuild rebuild) {
         var text = new StringBuilder("%nGroup %d %s.%n".formatted(group.number(), state));
         group.reasons().forEach(reason -> text.append("  %s%n".formatted(reason)));
         return text.toString();
+    }
+
+    private static String describeShare(ShareEntry share) {
+        return "%s (group %d)".formatted(share.name(), share.group());
     }
 
     private static String describeTorn(Unshared commit) {

@@ -92,6 +92,7 @@ public final class Server {
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
+    private final @Nullable ReplicaHost host;
     private final @Nullable LocalReplicas replicas;
     private final @Nullable Gateway gateway;
     private final Shutdown shutdown;
@@ -138,7 +139,8 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        catalog = new ServerCatalog(control, courier, clock, new Admin(control, chores, survey), deletions);
+        catalog = new ServerCatalog(
+                control, courier, clock, new Admin(control, chores, survey), deletions, heartbeats.forkedGroups());
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         storeChanges = new StoreChanges(control, courier);
         copy.onLearned(directory -> {
@@ -158,7 +160,7 @@ public final class Server {
                 new MemoryBudget(heap::roomForWork),
                 heap,
                 world.meters());
-        ReplicaHost host = self.store() ? openLogs(settings, world) : null;
+        host = self.store() ? openLogs(settings, world) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
@@ -186,6 +188,7 @@ public final class Server {
                 : null;
         shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
         copy.onReplaced(this::restartGateway);
+        heartbeats.forkedGroups().onClosed(this::restartGateway);
         // A replica may be in the middle of applying the version that has shown the fork.
         copy.onFork(() -> loop.execute(this::stopServing));
     }
@@ -396,17 +399,19 @@ public final class Server {
     private Heartbeats.Fitness fitness() {
         boolean takesProcesses = gateway != null && isReady();
         int load = gateway == null ? 0 : gateway.load();
+        List<Integer> forked = host == null ? List.of() : host.forkedGroups();
         return replicas == null
                         || shutdown.hasBegun()
                         || !isDiskWorking()
                         || control.copy().fork() != null
-                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel, heap.room(), 0)
+                ? new Heartbeats.Fitness(false, List.of(), takesProcesses, load, heapLevel, forked, heap.room(), 0)
                 : new Heartbeats.Fitness(
                         true,
                         replicas.fitToLead(),
                         takesProcesses,
                         load,
                         heapLevel,
+                        forked,
                         heap.room(),
                         replicas.loopDelayMicros());
     }

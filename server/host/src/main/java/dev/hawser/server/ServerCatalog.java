@@ -19,6 +19,7 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
+import dev.hawser.server.directory.copy.ForkedGroups;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
@@ -47,12 +48,20 @@ final class ServerCatalog implements Catalog {
     private final Admin admin;
     private final ShareFinder finder;
     private final Deletions deletions;
+    private final ForkedGroups forkedGroups;
     private volatile List<Integer> servers;
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
     private volatile Map<Integer, String> gatewaysByServer = Map.of();
 
-    ServerCatalog(Control control, Courier courier, ClusterClock clock, Admin admin, Deletions deletions) {
+    ServerCatalog(
+            Control control,
+            Courier courier,
+            ClusterClock clock,
+            Admin admin,
+            Deletions deletions,
+            ForkedGroups forkedGroups) {
+        this.forkedGroups = forkedGroups;
         this.deletions = deletions;
         this.control = control;
         this.courier = courier;
@@ -216,7 +225,8 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public @Nullable Problem fork() {
-        return control.copy().fork();
+        Problem ofDirectory = control.copy().fork();
+        return ofDirectory != null ? ofDirectory : forkedGroups.problem();
     }
 
     @Override

@@ -33,6 +33,9 @@ public interface ReplicaHost {
     /** Tells whether this start has found that the disk may lack something, and so has marked all its groups as incomplete. */
     boolean foundLoss();
 
+    /** Returns the groups that {@link Replica#stopFork} has stopped, in this run or an earlier one. Any thread may ask. */
+    List<Integer> forkedGroups();
+
     /** Notes that the groups on the disk may lack confirmed data, and runs the task on the log's loop once that is durable. */
     void markIncomplete(Runnable whenSynced);
 

@@ -68,7 +68,7 @@ public interface Catalog extends Roster {
                                 .equals(signed));
     }
 
-    /** Returns why this server serves only operators, if it has met another {@link History}. */
+    /** Returns why this server serves only operators, if it has met another {@link History}, or a group with lost commits has passed shares on. */
     @Nullable
     Problem fork();
 

@@ -40,6 +40,11 @@ public record ShareEntry(
         return movingTo != 0;
     }
 
+    /** Tells whether another group may have taken the share over from this one. The groups between its first and its last are not known. */
+    public boolean mayHaveLeft(int former) {
+        return group == former ? isMoving() : moves > 1 || firstGroup == former;
+    }
+
     ShareEntry moving(int to, boolean calledOff) {
         return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt);
     }

@@ -41,6 +41,7 @@ public sealed interface ToServer extends Message {
      * @param fitToLead the groups in which it is a voter that has caught up
      * @param takesProcesses whether it is a gateway that is ready
      * @param heap how much of its heap the data takes
+     * @param forkedGroups the groups that it has stopped, as they went on without confirmed commits
      * @param era the era of its copy's version
      * @param loopDelayMicros how long work has lately waited for the busiest of its replicas' loops
      */
@@ -53,6 +54,7 @@ public sealed interface ToServer extends Message {
             boolean takesProcesses,
             int load,
             Heap.Level heap,
+            List<Integer> forkedGroups,
             long era,
             Room room,
             int loopDelayMicros)
@@ -68,6 +70,7 @@ public sealed interface ToServer extends Message {
                     .writeBoolean(takesProcesses)
                     .writeVarint(load)
                     .writeEnum(heap)
+                    .writeInts(forkedGroups)
                     .writeLong(era);
             room.write(out);
             out.writeVarint(loopDelayMicros);
@@ -356,6 +359,7 @@ public sealed interface ToServer extends Message {
                         in.readBoolean(),
                         in.readInt(),
                         in.readEnum(Heap.Level.values()),
+                        in.readList(ByteReader::readInt),
                         in.readLong(),
                         Room.read(in),
                         in.readInt());

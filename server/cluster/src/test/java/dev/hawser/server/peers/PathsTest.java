@@ -113,7 +113,8 @@ class PathsTest {
             paths.tickServers(Set.of(PEER));
             paths.onHeartbeat(
                     PEER,
-                    new ToServer.Alive(1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS, 0));
+                    new ToServer.Alive(
+                            1, 1, 1, true, fitToLead, false, 0, Heap.Level.ROOMY, List.of(), 0, Room.BOUNDLESS, 0));
         }
     }
 

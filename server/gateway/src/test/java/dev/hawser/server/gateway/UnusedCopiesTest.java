@@ -30,7 +30,18 @@ class UnusedCopiesTest {
         scene.paths.onHeartbeat(
                 scene.self(),
                 new ToServer.Alive(
-                        ScriptedCatalog.CLUSTER, 1, 1, false, List.of(), true, 0, level, 0, Room.BOUNDLESS, 0));
+                        ScriptedCatalog.CLUSTER,
+                        1,
+                        1,
+                        false,
+                        List.of(),
+                        true,
+                        0,
+                        level,
+                        List.of(),
+                        0,
+                        Room.BOUNDLESS,
+                        0));
         scene.runMillis(1_500);
     }
 }

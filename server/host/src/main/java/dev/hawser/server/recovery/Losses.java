@@ -3,11 +3,13 @@ package dev.hawser.server.recovery;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.store.safety.OfflineVotes.Unshared;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that a recovery may lose. With no group in it, nothing is lost, and the rest is empty too.
  *
  * @param shares those that may lack commits. Every other share has all that was ever committed to it
+ * @param partners the other shares that may have a part of a torn commit
  * @param nameless those shares that have lost their names, as they are now called
  * @param torn commits that some of their groups have, and others lack
  * @param dropped attempts that were aborted for lack of a vote which may have been lost, so that they may have been confirmed
@@ -15,12 +17,13 @@ import java.util.List;
 public record Losses(
         List<Group> groups,
         List<ShareEntry> shares,
+        List<ShareEntry> partners,
         List<ShareEntry> nameless,
         List<Unshared> torn,
         List<Unshared> dropped) {
     /** The reason that is given for a group whose torn commits are not all listed. */
     public static final String UNNAMED_TEARS =
-            "It lacks a part of its log on which other groups have relied to forget commits, so more commits may be torn than are named.";
+            "Some of the commits that it may lack are forgotten, so more may be torn than are named.";
 
     /**
      * A group whose best log may be short.
@@ -32,6 +35,11 @@ public record Losses(
 
     public boolean isEmpty() {
         return groups.isEmpty();
+    }
+
+    /** Returns the shares that only operators may open, until they have been checked against each other. */
+    public List<ShareEntry> closed() {
+        return Stream.concat(shares.stream(), partners.stream()).toList();
     }
 
     public List<Integer> groupNumbers() {

@@ -96,7 +96,8 @@ public final class Rebuild {
     public RecoveredCluster write(long cluster, List<Member> members, int replicas, Archive into) throws IOException {
         IdRanges closed = losses.isEmpty()
                 ? null
-                : IdRanges.of(losses.shares().stream().map(ShareEntry::id).toList());
+                : IdRanges.of(
+                        losses.closed().stream().map(ShareEntry::id).sorted().toList());
         DirectoryState first =
                 directory.successor(cluster, members, replicas, this::startOf, lastTime + LEAP_MICROS, closed);
         List<Archive.Source> checkpoints = new ArrayList<>();
@@ -208,7 +209,9 @@ public final class Rebuild {
     private Losses reconcile() {
         var votes = new OfflineVotes(groups);
         // This comes first, as the decisions make the logs longer.
-        votes.findUnnamedTears().forEach(group -> doubt(group, List.of(Losses.UNNAMED_TEARS)));
+        Set<Integer> shortLogs = votes.findShortLogs();
+        shortLogs.forEach(group -> doubt(group, List.of("It has told other groups of more than its log has.")));
+        votes.findUnnamedTears(shortLogs).forEach(group -> doubt(group, List.of(Losses.UNNAMED_TEARS)));
         List<Dropped> aborted = votes.decideAll();
         List<Unshared> torn = votes.findTorn();
         for (Unshared commit : torn) {
@@ -250,21 +253,34 @@ public final class Rebuild {
                 .toList();
         Set<Integer> unwritten =
                 dropped.stream().flatMap(part -> part.shares().stream()).collect(Collectors.toSet());
+        List<ShareEntry> lacking = shares.stream()
+                .filter(share -> share.lostBy() != 0
+                        || share.isNameless()
+                        || unwritten.contains(share.share().id())
+                        || isAnyDoubted(List.copyOf(share.possibleHolders())))
+                .map(OfflineShares.Outcome::share)
+                .toList();
         return new Losses(
                 lossy,
-                shares.stream()
-                        .filter(share -> share.lostBy() != 0
-                                || share.isNameless()
-                                || unwritten.contains(share.share().id())
-                                || isAnyDoubted(List.copyOf(share.possibleHolders())))
-                        .map(OfflineShares.Outcome::share)
-                        .toList(),
+                lacking,
+                findPartners(votes, lossy, Set.copyOf(lacking)),
                 shares.stream()
                         .filter(OfflineShares.Outcome::isNameless)
                         .map(OfflineShares.Outcome::share)
                         .toList(),
                 torn,
                 dropped.stream().map(Dropped::attempt).distinct().toList());
+    }
+
+    private List<ShareEntry> findPartners(OfflineVotes votes, List<Losses.Group> lossy, Set<ShareEntry> lacking) {
+        long completeThrough = lossy.stream()
+                .filter(group -> group.number() != Directory.GROUP)
+                .mapToLong(Losses.Group::completeThrough)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return directory().shares().stream()
+                .filter(share -> !lacking.contains(share) && votes.mayShareCommitsAfter(share, completeThrough))
+                .toList();
     }
 
     private boolean isAnyDoubted(List<Integer> some) {

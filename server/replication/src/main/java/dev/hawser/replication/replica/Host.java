@@ -127,6 +127,11 @@ public final class Host implements ReplicaHost {
     }
 
     @Override
+    public List<Integer> forkedGroups() {
+        return wal.forkedGroups();
+    }
+
+    @Override
     public boolean foundLoss() {
         return foundLoss;
     }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,15 +16,16 @@ import java.util.regex.Pattern;
  * short. Any thread may ask; changes are made by recovery, and then on the log's loop.
  */
 final class IncompleteGroups {
-    private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})\\.incomplete");
+    private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})\\.(incomplete|forked)");
 
     private final Set<Integer> groups = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> forked = new ConcurrentSkipListSet<>();
 
     IncompleteGroups(Disk disk) throws IOException {
         for (String name : disk.list()) {
             Matcher note = NAME.matcher(name);
             if (note.matches()) {
-                groups.add(Integer.parseInt(note.group(1)));
+                (note.group(2).equals("forked") ? forked : groups).add(Integer.parseInt(note.group(1)));
             }
         }
     }
@@ -44,15 +46,16 @@ final class IncompleteGroups {
     void addForked(Disk disk, int group) throws IOException {
         disk.open(forkName(group)).close();
         addAll(disk, List.of(group));
+        forked.add(group);
     }
 
-    static boolean isForked(Disk disk, int group) throws IOException {
-        return disk.list().contains(forkName(group));
+    List<Integer> forked() {
+        return List.copyOf(forked);
     }
 
     void remove(Disk disk, int group) throws IOException {
         if (groups.contains(group)) {
-            if (isForked(disk, group)) {
+            if (forked.remove(group)) {
                 disk.delete(forkName(group));
             }
             disk.delete(name(group));

@@ -114,8 +114,8 @@ public final class Recovery {
     }
 
     /** Tells whether the group was stopped because it had gone on without commits that it had confirmed. */
-    public boolean isForked(int group) throws IOException {
-        return IncompleteGroups.isForked(disk, group);
+    public boolean isForked(int group) {
+        return incomplete.forked().contains(group);
     }
 
     /** Tells whether all groups have been marked as incomplete. */

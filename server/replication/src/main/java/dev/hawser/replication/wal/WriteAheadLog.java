@@ -89,6 +89,10 @@ public final class WriteAheadLog {
         });
     }
 
+    public List<Integer> forkedGroups() {
+        return incomplete.forked();
+    }
+
     boolean isIncomplete(int group) {
         return markingAll || incomplete.contains(group);
     }

@@ -32,7 +32,7 @@ final class LossCheck {
         this.stage = stage;
         this.cluster = stage.cluster();
         this.losses = losses;
-        this.closed = losses.shares().stream().map(ShareEntry::name).toList();
+        this.closed = losses.closed().stream().map(ShareEntry::name).toList();
         this.sharesMove = sharesMove;
     }
 
@@ -82,9 +82,16 @@ final class LossCheck {
             lacksShares |= !found.contains(share);
             Violation.require(
                     found.contains(share)
-                            ? closed.contains(share)
+                            ? losses.shares().stream()
+                                    .anyMatch(named -> named.name().equals(share))
                             : losses.groupNumbers().contains(Directory.GROUP),
                     () -> "%s is missing from %s, which the recovery did not name in %s".formatted(job, share, losses));
+        }
+        for (Append append : job.appended()) {
+            String share = append.list().share();
+            Violation.require(
+                    lacksShares || closed.contains(share),
+                    () -> "%s is torn, and its part in %s is served after %s".formatted(job, share, losses));
         }
         // A share that has moved takes commits along, or loses them, without its group's outcomes.
         if (!sharesMove && !lacksShares) {

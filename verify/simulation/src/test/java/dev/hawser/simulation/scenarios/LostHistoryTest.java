@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Volumes are rolled back, which no store notices. Whoever has seen a lost commit stops its group, and builds nothing on it. */
 class LostHistoryTest {
@@ -224,9 +223,6 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-moved-share-outlives-its-stopped-group.md",
-            withExceptions = AssertionError.class)
     void aShareThatHasMovedSinceStopsWithItsFormerGroup() {
         SimulatedClient old = connectWithABox();
         rollBackAll(() -> {
@@ -234,11 +230,19 @@ class LostHistoryTest {
             old.process().pause(Micros.ofSeconds(600));
         });
         moveYardToTheOtherGroup(cluster.stores().get(1));
+        SimulatedClient planner = connect();
 
         old.process().resume();
         passSeconds(15);
 
         assertThat(entries(old)).containsOnlyKeys("A-2");
+        assertThat(move(planner, "A-4")).isNotInstanceOf(Outcome.Committed.class);
+        old.process().kill();
+        assertStaysStopped(1, "a client of gateway 4");
+        assertThat(move(planner, "A-5")).isNotInstanceOf(Outcome.Committed.class);
+        var opened = cluster.newClient(0).open(YARD);
+        passSeconds(60);
+        assertThat(opened).isCompletedExceptionally();
     }
 
     @Test

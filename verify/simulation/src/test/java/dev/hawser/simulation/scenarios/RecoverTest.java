@@ -76,7 +76,7 @@ class RecoverTest {
     }
 
     @Test
-    void aCommitThatOneGroupHasLostIsNamedAsTornAndOnlyThatGroupsShareIsClosed() {
+    void aCommitThatOneGroupHasLostIsNamedAsTornAndNeitherPartIsServed() {
         var story = new Scenario(1, 2, 2);
         SimulatedClient client = story.connect();
         story.append(client, story.newLists(story.shares));
@@ -97,6 +97,10 @@ class RecoverTest {
         });
         assertThat(losses.shares()).extracting(ShareEntry::name).containsExactly(story.shares.get(1));
         story.cluster.awaitReady();
+        var opened = story.cluster.newClient(0).open(story.shares.subList(0, 1));
+        story.passMillis(1_000);
+        assertThat(opened).isNotCompleted();
+        story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
         assertThat(story.length(story.connect(story.shares.get(0)), lists.get(0)))
                 .isOne();
     }
@@ -123,7 +127,7 @@ class RecoverTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aTornCommitThatItsPartnerHasForgottenIsAdmittedAndAWholeOneIsNot(boolean isRolledBack) {
+    void aTornCommitThatItsPartnerHasForgottenIsNamedAndBothItsSharesAreClosed(boolean isRolledBack) {
         var story = new Scenario(1, 2, 2);
         SimulatedClient client = story.connect();
         story.passMillis(1_100);
@@ -142,11 +146,12 @@ class RecoverTest {
 
         Losses losses = recover(story, 1, 2).losses();
 
-        assertThat(losses.torn()).isEmpty();
-        assertThat(losses.isEmpty()).isEqualTo(!isRolledBack);
-        assertThat(losses.groups().stream().filter(group -> group.reasons().contains(Losses.UNNAMED_TEARS)))
-                .extracting(Losses.Group::number)
-                .isEqualTo(isRolledBack ? List.of(2) : List.of());
+        assertThat(losses.torn()).hasSize(isRolledBack ? 1 : 0);
+        assertThat(losses.groupNumbers()).isEqualTo(isRolledBack ? List.of(2) : List.of());
+        assertThat(losses.groups()).noneMatch(group -> group.reasons().contains(Losses.UNNAMED_TEARS));
+        assertThat(losses.closed())
+                .extracting(ShareEntry::name)
+                .containsExactlyInAnyOrderElementsOf(isRolledBack ? story.shares : List.of());
     }
 
     @Test

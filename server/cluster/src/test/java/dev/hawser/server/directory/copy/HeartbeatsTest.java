@@ -43,7 +43,8 @@ class HeartbeatsTest {
                 new DirectoryCopy(2, loop, loop, new DirectoryFile(disk)),
                 new Paths(mesh, loop::nowMicros, Silence.SHIPPED),
                 List.of(1, 2, 3),
-                () -> new Heartbeats.Fitness(true, List.of(), false, 0, Heap.Level.ROOMY, Room.BOUNDLESS, 0));
+                () -> new Heartbeats.Fitness(
+                        true, List.of(), false, 0, Heap.Level.ROOMY, List.of(), Room.BOUNDLESS, 0));
     }
 
     @AfterEach
@@ -75,7 +76,18 @@ class HeartbeatsTest {
         heartbeats.onAlive(
                 server,
                 new ToServer.Alive(
-                        cluster, version, 1, true, List.of(), false, 0, Heap.Level.ROOMY, 0, Room.BOUNDLESS, 0));
+                        cluster,
+                        version,
+                        1,
+                        true,
+                        List.of(),
+                        false,
+                        0,
+                        Heap.Level.ROOMY,
+                        List.of(),
+                        0,
+                        Room.BOUNDLESS,
+                        0));
         loop.passMillis(1_000);
     }
 

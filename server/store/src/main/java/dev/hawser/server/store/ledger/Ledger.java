@@ -176,6 +176,11 @@ public final class Ledger {
         return libraryIds.partners.words();
     }
 
+    /** Forgets no commit across groups on a partner's word, as a recovery must check each against that partner's log. */
+    public void keepSharedCommits() {
+        libraryIds.partners.keepAll();
+    }
+
     /** Is called for a cluster that has been recovered, whose groups may lack the places that those words name. */
     public void forgetPartnersWords() {
         libraryIds.partners.forgetWords();

@@ -24,6 +24,7 @@ final class Partners {
 
     private final Map<TxId, Verdict> commits = new LinkedHashMap<>();
     private long parkedIds;
+    private boolean keepsAll;
 
     long heldBytes() {
         return (long) BYTES_PER_COMMIT * commits.size() + BYTES_PER_PARKED_ID * parkedIds;
@@ -35,7 +36,7 @@ final class Partners {
     }
 
     void keepIfNeeded(TxId id, Verdict commit) {
-        if (isNeeded(id, commit)) {
+        if (keepsAll ? !commit.groups().isEmpty() : isNeeded(id, commit)) {
             commits.put(id, commit);
         }
     }
@@ -49,6 +50,12 @@ final class Partners {
         decided.put(word.at().group(), word);
         parkedIds +=
                 word.parked().size() - (former == null ? 0 : former.parked().size());
+        if (!keepsAll) {
+            forgetUnneeded();
+        }
+    }
+
+    private void forgetUnneeded() {
         commits.entrySet().removeIf(commit -> !isNeeded(commit.getKey(), commit.getValue()));
     }
 
@@ -57,8 +64,15 @@ final class Partners {
         commits.values().removeIf(commit -> commit.detail() < time);
     }
 
+    /** Keeps every commit, whatever the partners say, until {@link #forgetWords}. */
+    void keepAll() {
+        keepsAll = true;
+    }
+
     /** Forgets what the groups have said, which only makes commits wait for their next word. */
     void forgetWords() {
+        keepsAll = false;
+        forgetUnneeded();
         decided.clear();
         parkedIds = 0;
     }

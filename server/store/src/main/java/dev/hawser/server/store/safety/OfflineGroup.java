@@ -2,6 +2,7 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.offline.SealedLog;
+import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.store.log.Command;
 import java.util.List;
@@ -16,16 +17,21 @@ public final class OfflineGroup implements SealedLog.Player {
     private long completeThrough = -1;
     private boolean mayHaveGoneOn;
 
+    /** The partners' words on which commits were forgotten before the replay began. */
+    List<Decided> wordsInCheckpoint = List.of();
+
     /** Takes the index up to which the log that will be replayed is known to be committed. */
     public OfflineGroup(int number, long bornAfter, long committedIndex) {
         this.number = number;
         this.state = new GroupState(bornAfter);
         this.committedIndex = committedIndex;
+        state.ledger.keepSharedCommits();
     }
 
     @Override
     public void restore(byte[] chunk) {
         GroupCheckpoint.load(state, chunk);
+        wordsInCheckpoint = List.copyOf(state.ledger.partnersWords());
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Tally;
@@ -85,17 +86,14 @@ public final class OfflineVotes {
         return dropped;
     }
 
-    /**
-     * Returns the groups that lack what they had told a partner that they had decided. The partner has forgotten commits on that word,
-     * so some may be torn that {@link #findTorn} cannot name.
-     */
-    public Set<Integer> findUnnamedTears() {
+    /** Returns the groups that lack the place in their log from which they told a partner what they had decided. */
+    public Set<Integer> findShortLogs() {
         Set<Integer> lacking = new TreeSet<>();
         for (OfflineGroup group : groups.values()) {
             for (Decided word : group.state.ledger.partnersWords()) {
                 Bookmark at = word.at();
                 OfflineGroup speaker = groups.get(at.group());
-                if (speaker == null || speaker.state.lacks(at)) {
+                if (isLost(at)) {
                     lacking.add(at.group());
                     if (speaker != null && speaker.state.eras().at(speaker.index()) != at.era()) {
                         speaker.distrustTimes();
@@ -104,6 +102,39 @@ public final class OfflineVotes {
             }
         }
         return lacking;
+    }
+
+    /**
+     * Returns those of them that may lack commits which {@link #findTorn} cannot name. Either a partner forgot them before its checkpoint,
+     * or the group has gone on and heard that their outcomes were delivered.
+     */
+    public Set<Integer> findUnnamedTears(Set<Integer> shortLogs) {
+        Set<Integer> lacking = new TreeSet<>();
+        for (OfflineGroup group : groups.values()) {
+            group.wordsInCheckpoint.stream()
+                    .map(Decided::at)
+                    .filter(this::isLost)
+                    .forEach(at -> lacking.add(at.group()));
+            if (group.mayHaveGoneOn() && shortLogs.contains(group.number)) {
+                lacking.add(group.number);
+            }
+        }
+        return lacking;
+    }
+
+    private boolean isLost(Bookmark place) {
+        OfflineGroup group = groups.get(place.group());
+        return group == null || group.state.lacks(place);
+    }
+
+    /**
+     * Tells whether the share may have a part of a commit after this time whose other parts were in other groups. It needs no outcome, so
+     * it also holds for commits that are forgotten, and for shares that have moved.
+     */
+    public boolean mayShareCommitsAfter(ShareEntry share, long time) {
+        GroupState state = Objects.requireNonNull(groups.get(share.group())).state;
+        return (state.highestPartner != 0 || share.moves() > 0)
+                && state.share(share.id()).lastWrite() > time;
     }
 
     /** Returns the remembered commits that some of their groups lack, by time. Nothing may be undecided. */
