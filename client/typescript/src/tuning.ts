@@ -25,6 +25,10 @@ export const TUNING = {
   slowRunMs: 250,
   /** How often something is tried that a short wait may cure, and a long one would make costly. */
   fewTries: 4,
+  /** How often a call that picks other keys with each run may lose, while it would only lengthen a convoy by asking for a turn. */
+  triesInProcess: 64,
+  /** A slower body is too likely to lose again, and too dear to run again without a turn. */
+  cheapBodyMs: 20,
   /** How many keys and ranges a first turn claims at most. It doubles with each turn that the call loses. */
   mostClaims: 16_384,
 } as const;

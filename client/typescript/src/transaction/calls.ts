@@ -17,6 +17,7 @@ import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
 import { RecentOutages } from './recent-outages.js';
+import { Reruns } from './reruns.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
@@ -65,6 +66,7 @@ export class Calls {
   readonly #outages = new RecentOutages();
   readonly lines = new Lines(this.admission.overall, this.#outages);
   readonly places = new KeptPlaces();
+  readonly reruns = new Reruns();
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
   /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */

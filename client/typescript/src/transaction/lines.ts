@@ -86,6 +86,10 @@ export class Lines {
     };
   }
 
+  awaitingTurnsIn(share: number): number {
+    return this.#awaitingTurns.get(share)?.size ?? 0;
+  }
+
   #retryAfterMsIfRefused(
     share: number,
     line: Map<Member, unknown>,

@@ -55,6 +55,12 @@ final class Lines {
         }
     }
 
+    /** Returns how many calls await turns in the share. */
+    int awaitingTurnsIn(ShareHandle share) {
+        Set<Member> waiting = awaitingTurns.get(share);
+        return waiting == null ? 0 : waiting.size();
+    }
+
     private static void letRun(Set<Member> shareLine, int calls) {
         for (int i = 0; i < calls && !shareLine.isEmpty(); i++) {
             Member next = shareLine.iterator().next();

@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.ClientTuning;
+import dev.hawser.kernel.commit.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,20 +9,65 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A turn holds off the process's own attempts as well, and those then ask for turns too. So where a process is its
  * own rival, turns are the last resort. They remain the cure for keys that a call only reads, which no line protects.
+ * Nor does a turn help a call whose {@link Reruns} pick other keys, whoever its rival is.
  */
 final class LocalRetries {
     /** Once may be chance. */
     private static final int STEADY_WAITS = 2;
 
     private final ClientTuning tuning;
+    private final Reruns reruns;
     private int triesForWrittenKeys;
     private int triesForReadKeys;
     private @Nullable ShareKey lastWaitedFor;
     private int steadyWaits;
     private boolean takesAnyKey;
 
-    LocalRetries(ClientTuning tuning) {
+    /** The key on which the last run lost, until the next run shows whether it is still needed. */
+    private @Nullable ShareKey lostOn;
+
+    private boolean hopesForOtherKeys;
+    private int triesForOtherKeys;
+
+    LocalRetries(ClientTuning tuning, Reruns reruns) {
         this.tuning = tuning;
+        this.reruns = reruns;
+    }
+
+    void onLoss(@Nullable ShareKey target) {
+        lostOn = target;
+        hopesForOtherKeys = false;
+    }
+
+    /** Tells whether a loser should run again at once, in the hope of other keys, while so many of the process's calls await turns in that share. */
+    boolean allowsOtherKeys(long bodyMicros, int awaitingTurns) {
+        // The requests for turns may be why it loses, and then one more would keep the convoy alive.
+        int mostTries = awaitingTurns < tuning.leastInFlight() ? 2 * tuning.fewTries() : tuning.triesInProcess();
+        hopesForOtherKeys =
+                reruns.pickOtherKeys() && bodyMicros < tuning.cheapBodyMicros() && triesForOtherKeys++ < mostTries;
+        return hopesForOtherKeys;
+    }
+
+    /** Learns from a finished run. Returns the key that needs a turn after all, as the hope of other keys has failed, or null. */
+    @Nullable
+    ShareKey onRun(Submission run) {
+        ShareKey target = lostOn;
+        if (target == null) {
+            return null;
+        }
+        lostOn = null;
+        boolean isUsedAgain = uses(run, target);
+        reruns.onRerun(isUsedAgain);
+        return isUsedAgain && hopesForOtherKeys ? target : null;
+    }
+
+    private static boolean uses(Submission run, ShareKey target) {
+        for (Claim claim : Claim.of(run.attempt)) {
+            if (claim.share() == target.share.id() && claim.span().contains(target.key)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean allowsWait(Submission run, ShareKey obstacle) {
