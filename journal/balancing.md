@@ -90,3 +90,9 @@ At this scale most of a store's CPU time goes on batches whatever their size, so
 - New shares are dealt out by count, so an emptied hot group attracts them. They leave again once they are busy.
 - A hot share costs its leader far more than its operations suggest.
 - A load that swings between groups over minutes is followed, swing by swing.
+
+## Removed
+
+Balancing by load existed because a port was spread over many small groups. With one large group there is nothing to even out, so it was deleted, with about 1,400 lines of the servers.
+Leaders no longer sample every attempt. What it costs: a cluster that keeps several groups must move shares by command, and `status` has lost each group's operations a second.
+`PastBalancing` still replays its two records in old logs.

@@ -2,7 +2,6 @@ package dev.hawser.cli;
 
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
-import dev.hawser.cli.admin.BalanceCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
@@ -50,7 +49,6 @@ import picocli.CommandLine.ScopeType;
             RemoveCommand.class,
             GrowCommand.class,
             MoveCommand.class,
-            BalanceCommand.class,
             ReadOnlyCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,

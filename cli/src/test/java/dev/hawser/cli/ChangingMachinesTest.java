@@ -33,22 +33,6 @@ class ChangingMachinesTest {
     }
 
     @Test
-    void balancingStaysOffThroughRestartsUntilItIsTurnedOn() {
-        try (var cluster = TestCluster.start(plan)) {
-            hawser("balance", "-c", cluster.addresses(), "off").succeeded();
-            for (int server = 1; server <= 3; server++) {
-                cluster.stopServer(server);
-                cluster.startServer(server);
-                cluster.awaitReady();
-            }
-            assertThat(hawser("status", "-c", cluster.addresses()).succeeded()).contains("Balancing by load is off");
-
-            hawser("balance", "-c", cluster.addresses(), "on").succeeded();
-            assertThat(hawser("status", "-c", cluster.addresses()).succeeded()).doesNotContain("Balancing by load");
-        }
-    }
-
-    @Test
     void serversAreReplacedAndGroupsAddedUnderLoad() {
         try (var cluster = TestCluster.start(plan);
                 var tellers = new Tellers(cluster.connect(), 6)) {

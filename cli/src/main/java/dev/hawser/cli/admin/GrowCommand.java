@@ -7,9 +7,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "grow",
-        header = "Add groups, which take new shares and a part of the load.",
-        description =
-                "Groups cannot be removed. To add a server, just start it: a busy cluster adds the groups that it needs.")
+        header = "Add groups, which take new shares and those that you move there.",
+        description = "To add a server, just start it: replicas move to it by themselves.")
 public final class GrowCommand extends ChangeCommand {
     @Option(
             names = "--groups",

@@ -32,7 +32,7 @@ final class StatusText {
                 + servers(status)
                 + groups(status)
                 + movingShares(status)
-                + balance(status.balance())
+                + steps(status)
                 + inDoubt(status)
                 + hottest(status)
                 + slowHolders(status)
@@ -92,17 +92,7 @@ final class StatusText {
     }
 
     private static Table groups(ClusterStatus status) {
-        var table = new Table(
-                "GROUP",
-                "LEADER",
-                "SHARES",
-                "OBJECTS",
-                "COMMITS",
-                "DENIALS",
-                "OPERATIONS/S",
-                "OTHER REPLICAS (LAG)",
-                "");
-        List<Long> loads = status.balance().operationsPerSecond();
+        var table = new Table("GROUP", "LEADER", "SHARES", "OBJECTS", "COMMITS", "DENIALS", "OTHER REPLICAS (LAG)", "");
         for (GroupStatus group : status.groups()) {
             boolean counted = group.group() != Directory.GROUP && group.leader() != 0;
             String others = group.replicas().stream()
@@ -116,7 +106,6 @@ final class StatusText {
                     counted ? group.objects() : "-",
                     counted ? group.commits() : "-",
                     counted ? group.denials() : "-",
-                    counted && group.group() <= loads.size() ? loads.get(group.group() - 1) : "-",
                     others.isEmpty() ? "-" : others,
                     remark(group));
         }
@@ -147,14 +136,10 @@ final class StatusText {
         return table;
     }
 
-    private static String balance(ClusterStatus.Balance balance) {
-        var steps = new Table("AGO", "STEP OF PLACEMENT");
-        balance.steps().forEach(step -> steps.add(seconds(step.ageMicros()), step.description()));
-        if (!balance.on()) {
-            return "\nBalancing by load is off. 'hawser balance on' starts it.\n" + steps;
-        }
-        String hot = String.join(", ", balance.hotShares());
-        return (hot.isEmpty() ? "" : "\nHot shares, which are given room: " + hot + ".\n") + steps;
+    private static Table steps(ClusterStatus status) {
+        var table = new Table("AGO", "STEP OF PLACEMENT");
+        status.steps().forEach(step -> table.add(seconds(step.ageMicros()), step.description()));
+        return table;
     }
 
     private static Table inDoubt(ClusterStatus status) {

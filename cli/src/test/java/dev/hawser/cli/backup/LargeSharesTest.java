@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.cli.backup.LargeShares.Placed;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.server.admin.ClusterStatus.Balance;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
 import dev.hawser.server.admin.Json;
@@ -162,7 +161,6 @@ class LargeSharesTest {
                 .mapToObj(i -> new GroupStatus(
                         i + 1, 0, 0, 0, serversOfGroups.get(i), false, List.of(), 0, 0, 0, 0, List.of()))
                 .toList();
-        var balance = new Balance(false, List.of(), List.of(), List.of());
         return new ClusterStatus(
                 "",
                 0,
@@ -172,7 +170,7 @@ class LargeSharesTest {
                 new ReadOnlyStatus(ReadOnly.NEVER, List.of(), 0),
                 List.of(),
                 true,
-                balance,
+                List.of(),
                 servers,
                 groups,
                 List.of(),

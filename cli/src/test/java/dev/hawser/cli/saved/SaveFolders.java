@@ -79,7 +79,6 @@ final class SaveFolders {
     /** Everything is done twice, so that it is found both in the checkpoints and in the logs after them. */
     private Expected live(String set) throws Exception {
         clients.awaitAllWell();
-        order("stop-balancing", Map.of());
         work("early");
         if (set.equals("forced")) {
             forceAllGroupsFrom(1);

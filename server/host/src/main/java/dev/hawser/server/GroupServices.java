@@ -13,7 +13,6 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.placement.Control;
@@ -91,11 +90,6 @@ record GroupServices(
         @Override
         public List<ShareEntry> pursueMoves() {
             return store.pursueMoves();
-        }
-
-        @Override
-        public @Nullable Load takeLoad(long periodMicros) {
-            return store.takeLoad(periodMicros);
         }
 
         @Override

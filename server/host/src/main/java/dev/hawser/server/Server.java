@@ -135,7 +135,7 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        placer = new Placer(control, courier, chores, settings.balance(), world::threadCpuMicros);
+        placer = new Placer(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
@@ -295,7 +295,6 @@ public final class Server {
         var mailbox = new ServerMailbox(
                 paths,
                 control.slowLeaders(),
-                placer,
                 keepingUp,
                 heartbeats,
                 control.client(),
@@ -461,7 +460,7 @@ public final class Server {
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : gateway.report().thenApply(Optional::of);
-        Placer.Report placement = placer.report();
+        List<Placer.PastStep> steps = placer.steps();
         AwaitedWitnesses awaited = witnesses.awaited();
         String memoryShortage = replicaLimit.shortage();
         boolean keepsTime = !timekeeper.isMissed();
@@ -482,7 +481,7 @@ public final class Server {
                                 awaited,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
-                                placement,
+                                steps,
                                 gatewayReport.orElse(null)));
     }
 

@@ -8,7 +8,6 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
-import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.SlowLeaders;
 import java.util.function.IntConsumer;
 
@@ -16,7 +15,7 @@ import java.util.function.IntConsumer;
 record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
-        Placer placer,
+
         KeepingUp keepingUp,
         Heartbeats heartbeats,
         DirectoryClient client,
@@ -51,8 +50,7 @@ record ServerMailbox(
             }
         } else if (message instanceof ToServer.OtherHistory other) {
             heartbeats.onOtherHistory(from, other);
-        } else if (message instanceof ToServer.Loaded loaded) {
-            placer.onLoad(loaded.load());
+
         } else if (message instanceof ToServer.AskCommitted ask) {
             keepingUp.onAsk(from, ask);
         } else if (message instanceof ToServer.Committed committed) {

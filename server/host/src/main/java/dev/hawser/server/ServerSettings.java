@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.GatewaySettings;
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.server.store.StoreSettings;
 import java.util.List;
 
@@ -26,7 +25,6 @@ public record ServerSettings(
         ReplicationSettings replication,
         StoreSettings store,
         GatewaySettings gateway,
-        BalanceSettings balance,
         long heapBytes) {
 
     /** A loop that takes no work for so long hangs, and a replica that lacks what was committed so long ago is far behind. */
@@ -43,43 +41,31 @@ public record ServerSettings(
                 ReplicationSettings.defaults(),
                 StoreSettings.DEFAULT,
                 GatewaySettings.DEFAULT,
-                BalanceSettings.DEFAULT,
                 Long.MAX_VALUE);
     }
 
     public ServerSettings withLoops(int storeLoops, int lanes) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withSilence(Silence silence) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withReplication(ReplicationSettings replication) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withStore(StoreSettings store) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withGateway(GatewaySettings gateway) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
-    }
-
-    public ServerSettings withBalance(BalanceSettings balance) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     public ServerSettings withHeap(long heapBytes) {
-        return new ServerSettings(
-                self, seeds, storeLoops, lanes, silence, replication, store, gateway, balance, heapBytes);
+        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
     }
 
     /** Checks the timeouts that belong to different parts. Each part's record checks its own. */

@@ -30,11 +30,6 @@ public interface World {
         return Meters.NONE;
     }
 
-    /** Returns the processor time that the calling thread has used, or 0 if that is not known. */
-    default long threadCpuMicros() {
-        return 0;
-    }
-
     /** Measures the process. It is called on a loop that may block. */
     Usage usage();
 }

@@ -109,11 +109,6 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-shortcuts", description = "Take all turns through each process's own gateway.")
     private boolean noShortcuts;
 
-    // Off by default, as clusters balance. It keeps the balancer's moves out of a measurement; that gain was not
-    // measured. Turn it on to measure one fault or one placement alone (journal/admission.md, journal/balancing.md).
-    @Option(names = "--no-balance", description = "Turn the cluster's balancing by load off, and leave it off.")
-    private boolean noBalance;
-
     @Mixin
     private final ReportOptions report = new ReportOptions();
 
@@ -142,7 +137,6 @@ public final class BenchCommand implements Callable<Integer> {
             try (LocalCluster cluster = local.start(heaps)) {
                 var part = new Part(
                                 plan, settings, Access.to(cluster).withShortcuts(!noShortcuts), cluster.servers(), log)
-                        .withBalancing(!noBalance)
                         .withMoreStores(() -> local.addTheRest(cluster))
                         .withFloor(Responders.startFor(cluster))
                         .withStagesFrom(cluster.servers().stream()
@@ -162,7 +156,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var settings = new PartSettings(remote.index(), seed, chosenJvms(), jvmOptions);
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
-        part.withBalancing(!noBalance).withStagesFrom(remote.monitors());
+        part.withStagesFrom(remote.monitors());
         if (remote.floorPort != null) {
             part.withFloor(Responders.onPort(remote.floorPort));
         }
@@ -172,8 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private int chair(Plan plan, ProgressLog log, PrintWriter out) throws IOException {
         Responders responders = remote.floorPort == null ? null : Responders.onPort(remote.floorPort);
-        var settings =
-                new Chair.Settings(crowd.machines, crowd.patience, seed, !noBalance, responders, remote.monitors());
+        var settings = new Chair.Settings(crowd.machines, crowd.patience, seed, responders, remote.monitors());
         Access cluster = remote.access().withShortcuts(!noShortcuts);
         var chair = new Chair(
                 plan.followedBy((int) crowd.after.toSeconds()),

@@ -312,19 +312,6 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Turns balancing by load on or off. */
-    record SetBalancing(boolean on) implements Command {
-        @Override
-        public DirectoryState applyTo(DirectoryState state) {
-            return state.with(state.layout().withBalancing(on));
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(15).writeBoolean(on);
-        }
-    }
-
     /** Has the cluster refuse writes, or take them again. */
     record SetReadOnly(ReadOnly order) implements Command {
         @Override
@@ -563,16 +550,11 @@ public sealed interface Command extends Message {
     /**
      * Starts to move a share. The two groups' leaders then carry the move out. Moving a share to its own group calls off the move that
      * is under way.
-     *
-     * @param from where the share was when the move was planned. The balancer's plan lapses if it has left, and an operator's order holds.
-     * @param byLoad whether the balancer planned it. It may have been on its way while an operator turned balancing off.
      */
-    record MoveShare(int share, int from, int to, boolean byLoad) implements Command {
+    record MoveShare(int share, int from, int to) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            if (byLoad && !state.layout().balancing()) {
-                return state;
-            }
+
             Directory directory = state.directory();
             ShareEntry entry = directory.shares().get(share);
             int groups = state.layout().groupCount();
@@ -582,11 +564,11 @@ public sealed interface Command extends Message {
             }
             boolean stays = entry.group() == to;
             Refusal.unless(
-                    byLoad || entry.movingTo() != to || !entry.callingOff(),
+                    entry.movingTo() != to || !entry.callingOff(),
                     "the move of '%s' to group %d is being called off; order it again when that has ended",
                     entry.name(),
                     to);
-            if ((byLoad && entry.group() != from) || entry.movingTo() == to || (stays && !entry.isMoving())) {
+            if (entry.movingTo() == to || (stays && !entry.isMoving())) {
                 return state;
             }
             Refusal.unless(
@@ -597,7 +579,7 @@ public sealed interface Command extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(byLoad ? 16 : 13).writeVarint(share).writeVarint(from).writeVarint(to);
+            out.writeByte(13).writeVarint(share).writeVarint(from).writeVarint(to);
         }
     }
 
@@ -618,7 +600,7 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** A command that only old logs hold. See {@link PastForces}. */
+    /** A command that only old logs hold. See {@link PastForces} and {@link PastBalancing}. */
     record Retired(UnaryOperator<DirectoryState> replay) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -650,9 +632,9 @@ public sealed interface Command extends Message {
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
             case 12 -> new FinishRestore(in.readLong());
-            case 13, 16 -> new MoveShare(in.readInt(), in.readInt(), in.readInt(), kind == 16);
+            case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
-            case 15 -> new SetBalancing(in.readBoolean());
+            case 15, 16 -> PastBalancing.read(kind, in);
             case 20 -> new BeginDelete(in.readInt());
             case 21 -> new FinishDelete(in.readInt());
             case 22 -> new AskDelete(in.readInt(), in.readVarint());

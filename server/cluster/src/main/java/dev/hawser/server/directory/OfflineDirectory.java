@@ -121,7 +121,7 @@ public final class OfflineDirectory implements SealedLog.Player {
 
     /** The old places are kept if they can all be, as the groups are known to fit into the heaps there. */
     private static Layout layout(Layout old, Founding founding, IntFunction<Position> floors) {
-        Layout layout = Layout.founded(founding).withBalancing(old.balancing());
+        Layout layout = Layout.founded(founding);
         List<Integer> stores = layout.activeStores();
         boolean keepsPlaces = old.replicas() == layout.replicas()
                 && old.groups().stream().allMatch(group -> stores.containsAll(group.wanted()));

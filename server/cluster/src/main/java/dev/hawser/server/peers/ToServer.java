@@ -166,14 +166,6 @@ public sealed interface ToServer extends Message {
         }
     }
 
-    /** A leader's report to the directory's replicas, which balance the load. */
-    record Loaded(Load load) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            load.write(out.writeByte(11));
-        }
-    }
-
     /** Asks a server how far the groups that it leads have committed. */
     record AskCommitted(long request) implements ToServer {
         @Override
@@ -370,7 +362,6 @@ public sealed interface ToServer extends Message {
             case 7 -> new Report(in.readLong(), in.readString());
             case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
-            case 11 -> new Loaded(Load.read(in));
             case 20 -> new Dropped(in.readInt());
             case 21 -> new Agreed(in.readLong());
             case 30 -> new DirectoryComing();

@@ -18,7 +18,7 @@ class OrdersTest {
 
     @Test
     void aCopyOfAnOrderGetsTheFirstAnswerEvenOnceItHasExpired() {
-        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetReadOnly(new ReadOnly(true, 1)));
         apply(order);
 
         assertThat(apply(new Command.Expire(order))).isNull();
@@ -26,16 +26,16 @@ class OrdersTest {
 
     @Test
     void anOrderThatOneLeaderFoundExpiredIsNotCarriedOutByTheNext() {
-        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetReadOnly(new ReadOnly(true, 1)));
 
         assertThat(apply(new Command.Expire(order))).isEqualTo(Orders.LAPSED);
         assertThat(apply(order)).isEqualTo(Orders.LAPSED);
-        assertThat(state.layout().balancing()).isTrue();
+        assertThat(state.directory().readOnly().on()).isFalse();
     }
 
     @Test
     void aStepOfThePlannerGivesWayToAnOperatorButNotTheOtherWayRound() {
-        Command.Ordered command = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        Command.Ordered command = order(Orders.OPERATOR, new Command.SetReadOnly(new ReadOnly(true, 1)));
         apply(order(Orders.PLANNER, new Command.Prefer(1, 1)));
         Command.Ordered step = order(Orders.PLANNER, new Command.GrowTo(3));
 
@@ -45,13 +45,13 @@ class OrdersTest {
 
     @Test
     void anOrderThatIsOlderThanTheMemoryIsNeitherCarriedOutNorSaidToHaveFailed() {
-        Command.Ordered order = order(Orders.OPERATOR, new Command.SetBalancing(false));
+        Command.Ordered order = order(Orders.OPERATOR, new Command.SetReadOnly(new ReadOnly(true, 1)));
         apply(order);
-        apply(order(Orders.OPERATOR, new Command.SetBalancing(true)));
+        apply(order(Orders.OPERATOR, new Command.SetReadOnly(new ReadOnly(false, 1))));
         fillTheMemory();
 
         assertThat(apply(order)).extracting(Problem::code).isEqualTo(Problem.Code.UNAVAILABLE);
-        assertThat(state.layout().balancing()).isTrue();
+        assertThat(state.directory().readOnly().on()).isFalse();
     }
 
     @Test

@@ -86,8 +86,6 @@ public final class Admin {
             case "remove" ->
                 submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", call);
             case "move" -> move(order, call);
-            case "start-balancing" -> submit(new Command.SetBalancing(true), "balancing by load is on", call);
-            case "stop-balancing" -> submit(new Command.SetBalancing(false), "balancing by load is off", call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
             case "stop-read-only" -> setReadOnly(false, "the cluster takes writes", call);
             case "confirm-read-only" ->
@@ -129,7 +127,7 @@ public final class Admin {
                 submit(new Command.Refuse(refusal), "'" + name + "' has been deleted since", call);
             } else {
                 submit(
-                        new Command.MoveShare(share.id(), share.group(), to, false),
+                        new Command.MoveShare(share.id(), share.group(), to),
                         next -> describe(
                                 Objects.requireNonNullElse(next.shares().get(share.id()), share)),
                         call);

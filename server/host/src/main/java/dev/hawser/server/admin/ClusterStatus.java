@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster's id, in hexadecimal
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
+ * @param steps what was last moved and why, the newest first
  */
 public record ClusterStatus(
         String cluster,
@@ -24,7 +25,7 @@ public record ClusterStatus(
         ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,
-        Balance balance,
+        List<Placer.PastStep> steps,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
         List<MovingShare> movingShares,
@@ -32,17 +33,6 @@ public record ClusterStatus(
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest) {
-
-    /**
-     * How the load is spread.
-     *
-     * @param on whether anything is moved for its load
-     * @param operationsPerSecond of each group from the first, or nothing while the directory has no leader
-     * @param hotShares the shares that are being given room
-     * @param steps what was last moved and why, the newest first
-     */
-    public record Balance(
-            boolean on, List<Long> operationsPerSecond, List<String> hotShares, List<Placer.PastStep> steps) {}
 
     /** A server. If it did not answer, it is not up, and its figures are 0. */
     public record ServerStatus(

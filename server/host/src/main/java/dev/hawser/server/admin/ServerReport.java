@@ -33,5 +33,5 @@ public record ServerReport(
         AwaitedWitnesses witnesses,
         Heap.Report heap,
         List<ReplicaReport> replicas,
-        Placer.Report placement,
+        List<Placer.PastStep> steps,
         @Nullable GatewayReport gateway) {}

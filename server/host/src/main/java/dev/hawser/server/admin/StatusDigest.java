@@ -80,7 +80,7 @@ final class StatusDigest {
                 readOnly(),
                 problems(),
                 isSettled(),
-                balance(),
+                steps(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
                 directory.shares().moving().stream()
@@ -112,7 +112,7 @@ final class StatusDigest {
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
-                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, up, misfits))
+                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, misfits))
                         .isEmpty();
     }
 
@@ -132,24 +132,12 @@ final class StatusDigest {
                 .toList();
     }
 
-    private ClusterStatus.Balance balance() {
-        Survey.Reply planning = replies.get(groups.get(Directory.GROUP).leader());
-        Placer.Report loads = planning == null
-                ? new Placer.Report(List.of(), List.of(), List.of())
-                : planning.report().placement();
-        // Earlier steps may have been taken by other leaders of the directory.
+    /** Earlier steps may have been taken by other leaders of the directory. */
+    private List<Placer.PastStep> steps() {
         List<Placer.PastStep> steps = replies.values().stream()
-                .flatMap(reply -> reply.report().placement().steps().stream())
+                .flatMap(reply -> reply.report().steps().stream())
                 .toList();
-        return new ClusterStatus.Balance(
-                directory.layout().balancing(),
-                loads.operationsPerSecond(),
-                loads.hotShares().stream()
-                        .map(directory.shares()::get)
-                        .filter(Objects::nonNull)
-                        .map(ShareEntry::name)
-                        .toList(),
-                highest(steps, step -> -step.ageMicros(), LISTED));
+        return highest(steps, step -> -step.ageMicros(), LISTED);
     }
 
     private List<String> problems() {

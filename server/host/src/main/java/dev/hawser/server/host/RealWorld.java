@@ -113,11 +113,6 @@ final class RealWorld implements World, AutoCloseable {
     }
 
     @Override
-    public long threadCpuMicros() {
-        return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000);
-    }
-
-    @Override
     public Usage usage() {
         Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         long liveHeapBytes = ManagementFactory.getMemoryPoolMXBeans().stream()

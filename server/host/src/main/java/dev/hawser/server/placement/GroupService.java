@@ -6,7 +6,6 @@ import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
-import dev.hawser.server.peers.Load;
 import dev.hawser.server.store.GroupReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +29,6 @@ public interface GroupService {
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {
         return List.of();
-    }
-
-    /** Returns the load that a store has measured as the leader, once in each period, and otherwise null. */
-    default @Nullable Load takeLoad(long periodMicros) {
-        return null;
     }
 
     void close();

@@ -97,9 +97,6 @@ public final class LocalReplicas {
                 .filter(group -> !going.contains(group.number()))
                 .filter(group -> !lacksRoom(group))
                 .forEach(this::reconcile);
-        running.values().stream()
-                .filter(LocalReplica::isLeading)
-                .forEach(replica -> replica.tell(supervisor -> supervisor.publishLoad(placer)));
         placer.proceed(leadsDirectory());
     }
 

@@ -12,7 +12,6 @@ import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
-import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import java.util.HashSet;
 import java.util.List;
@@ -49,8 +48,6 @@ final class ReplicaSupervisor {
     private final Set<Command> telling = new HashSet<>();
     private long nextHandOverMicros;
     private long nextExplanationMicros = Long.MIN_VALUE;
-    private long publishedAtMicros;
-    private long cpuMicrosAtPublishing;
     private int handOvers;
     private boolean hasReadAfresh;
     private boolean stopping;
@@ -80,20 +77,6 @@ final class ReplicaSupervisor {
 
     ReplicaReport report(long overdueIndex) {
         return new ReplicaReport(group, replica.status(), overdueIndex, replica.last(), service.report());
-    }
-
-    void publishLoad(Placer placer) {
-        Load load = service.takeLoad(placer.periodMicros());
-        if (load != null) {
-            long cpuMicros = placer.threadCpuMicros();
-            long spanMicros = Math.max(1, loop.nowMicros() - publishedAtMicros);
-            // A new leader's last reading is from long ago, if it has one.
-            boolean isKnown = cpuMicrosAtPublishing > 0 && spanMicros < 2 * placer.periodMicros();
-            placer.publish(
-                    load.withBusyPercent(isKnown ? (int) (100 * (cpuMicros - cpuMicrosAtPublishing) / spanMicros) : 0));
-            cpuMicrosAtPublishing = cpuMicros;
-            publishedAtMicros = loop.nowMicros();
-        }
     }
 
     /** Hears that this server has never run the replica before. If not all the founders turn up, a majority of such runs starts the group. */

@@ -17,7 +17,6 @@ import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
-import dev.hawser.server.peers.Load;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import dev.hawser.server.peers.ToGroup;
@@ -152,11 +151,6 @@ public final class StoreGroup {
                 hottest,
                 leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT),
                 leader == null ? List.of() : leader.lostShares());
-    }
-
-    /** Returns the load that it has measured as the leader, once in each period, and otherwise null. */
-    public @Nullable Load takeLoad(long periodMicros) {
-        return leader == null ? null : leader.takeLoad(periodMicros);
     }
 
     public void close() {

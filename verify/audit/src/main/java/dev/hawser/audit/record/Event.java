@@ -60,7 +60,7 @@ public sealed interface Event {
     /**
      * A share was found in another group than before. The move was surely under way between the two moments.
      *
-     * @param ordered whether the audit asked for it. If not, the cluster moved it to balance its load.
+     * @param ordered whether the audit asked for it. If not, the cluster moved it by itself.
      */
     record Moved(String share, int from, int to, boolean ordered, long fromNanos, long toNanos) implements Event {}
 

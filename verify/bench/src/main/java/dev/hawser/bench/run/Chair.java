@@ -51,7 +51,6 @@ public final class Chair {
             int machines,
             Duration patience,
             long seed,
-            boolean balancing,
             @Nullable Responders responders,
             List<URI> monitors) {}
 
@@ -93,9 +92,6 @@ public final class Chair {
                     () -> awaitMost(() -> assembly.roll().size(), settings.machines(), arrived -> "machines have come"),
                     Waits.thread("bench-roll"));
             Workload workload = plan.workload();
-            if (!settings.balancing()) {
-                hawser.admin("stop-balancing", "{}");
-            }
             var dataset = new Dataset(hawser, workload);
             Map<Integer, Long> talliesBefore = prepare(dataset);
             new LocalServers(List.of(), hawser).awaitSettled();

@@ -54,7 +54,7 @@ record Growth(Hawser hawser, Workload workload, Timetable timetable, Measurement
             }
         }
         var reading = new Reading(System.nanoTime(), cpuMicros);
-        JsonNode steps = status.path("balance").path("steps");
+        JsonNode steps = status.path("steps");
         for (int i = steps.size() - 1; i >= 0; i--) {
             String description = steps.get(i).path("description").asText();
             if (told.add(description)) {

@@ -33,7 +33,6 @@ public final class Part {
     private @Nullable Responders responders;
     private List<URI> monitors = List.of();
     private Runnable moreStores = () -> {};
-    private boolean balancing = true;
     private volatile boolean endWanted;
     private volatile int durationSeconds;
 
@@ -70,12 +69,6 @@ public final class Part {
         return this;
     }
 
-    /** With false, has the run turn the cluster's balancing by load off, and leave it so. That needs the admin right. */
-    public Part withBalancing(boolean on) {
-        balancing = on;
-        return this;
-    }
-
     public PartResult run() {
         ViewBoard.fileOf(plan.run()).toFile().deleteOnExit();
         try (Hawser hawser = Dataset.connect(access)) {
@@ -101,9 +94,6 @@ public final class Part {
     private void conduct(Hawser hawser, Consumer<Stage> meet) {
         var dataset = new Dataset(hawser, plan.workload());
         var local = new LocalServers(servers, hawser);
-        if (!balancing && isFirst()) {
-            hawser.admin("stop-balancing", "{}");
-        }
         Map<Integer, Long> talliesBefore = prepare(dataset);
         meet.accept(Stage.LOADED);
         if (isFirst()) {

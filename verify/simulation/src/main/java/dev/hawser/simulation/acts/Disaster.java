@@ -1,7 +1,6 @@
 package dev.hawser.simulation.acts;
 
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.simulation.cluster.Shape;
@@ -88,11 +87,6 @@ public final class Disaster {
     /** Tells whether shares may have moved. */
     private boolean runUntilSealed(boolean isMinorityLost) {
 
-        boolean balancing = dice.chance(0.2);
-        if (balancing) {
-            cluster.restartWith(new BalanceSettings(dice.scaled(Micros.ofMillis(70), Micros.ofMillis(200)), 1, 0));
-        }
-
         for (int left = dice.between(2, 4); left > 0; left--) {
             crowd.add();
         }
@@ -135,7 +129,7 @@ public final class Disaster {
             mover.stop();
         }
 
-        return mover != null || balancing;
+        return mover != null;
     }
 
     /** A server that has been removed never is. */

@@ -6,7 +6,6 @@ import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
-import dev.hawser.server.placement.BalanceSettings;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
 
@@ -23,9 +22,7 @@ final class ServerTunings {
         return usual.withSilence(silence)
                 .withReplication(drawReplication(usual.replication(), silence, dice))
                 .withStore(drawStore(usual.store(), dice))
-                .withGateway(drawGateway(usual.gateway(), dice))
-                .withBalance(
-                        new BalanceSettings(anyTime(dice), dice.scaled(1, 100_000), dice.oneOf(0, 50, 100) / 100.0));
+                .withGateway(drawGateway(usual.gateway(), dice));
     }
 
     /** The order of the thresholds leaves the period of probes little freedom beside the tick. */

@@ -29,7 +29,6 @@ class TuningsTest {
             note("replication", server.replication());
             note("store", server.store());
             note("gateway", server.gateway());
-            note("balance", server.balance());
             note("client", ClientTunings.draw(dice, ClientTunings.drawConnection(dice)));
         }
 
