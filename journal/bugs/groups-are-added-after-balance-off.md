@@ -12,6 +12,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `BalanceTest.aGrowthThatHasJustBeenPlannedDoesNotBeginOnceBalancingIsOff`, which failed before.
+**Test.** `BalanceTest.aGrowthThatHasJustBeenPlannedDoesNotBeginOnceBalancingIsOff`, which failed before. It went when balancing by load was removed.
 
 **Review.** A tester read the change, and reran the case twice on real processes. Both times the order came just after the plan to grow, and no group was added. The trades of leaders were only read.

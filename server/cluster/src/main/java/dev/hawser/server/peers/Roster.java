@@ -13,6 +13,11 @@ public interface Roster {
     /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
     int groupCount();
 
+    /** Tells whether one group has all shares, and orders all commits without time rounds. The answer may be out of date. */
+    default boolean hasSoleDataGroup() {
+        return !storeSet().needsRounds();
+    }
+
     /** Returns the stores that answer time rounds. */
     StoreSet storeSet();
 
