@@ -13,13 +13,15 @@ import java.lang.management.ManagementFactory;
 import java.util.*;
 
 /**
- * What a commit costs a store, without sockets, Raft or disks. One thread runs the leader and two followers of a group with a sixth
+ * What a commit costs a store, without sockets, Raft or disks. One thread runs the leader and a follower of a group with a sixth
  * of the data of peak, and gives it that workload's ordinary transactions, 10,000 to each second of a clock that it moves by hand.
  *
  * <p>Run: java -cp 'LIB/*' StoreCost.java [ROUNDS]. With -DperMilli=60 -Dhubs=0 it is a leader of the whole port that feeds nobody.
+ * With -Dmoves=true -DperMilli=250 -Dshares=400 -Dslots=750 four processes make the moves of that workload, whose containers stay in their shares.
  */
 public class StoreCost {
-    static final int SHARES = 60, SLOTS = 7000, CONTAINERS = 5500, COMMITS = 120_000;
+    static final boolean MOVES = Boolean.getBoolean("moves");
+    static final int SHARES = Integer.getInteger("shares", 60), SLOTS = Integer.getInteger("slots", 7000), COMMITS = 300_000;
     static final int GATEWAYS = 20, HUBS = Integer.getInteger("hubs", 20), PER_MILLI = Integer.getInteger("perMilli", 10);
     static final com.sun.management.ThreadMXBean THREAD =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -29,9 +31,10 @@ public class StoreCost {
     static final Deque<byte[]> PROPOSED = new ArrayDeque<>();
     static final int[] HELD = new int[SHARES + 1];
     static final long[] INDEXES = new long[2];
-    static Node leader, follower, other;
+    static Node leader, follower;
     static int millis = 1000;
-    static long ids, fedBytes;
+    static final long[] BIRTHS = new long[MOVES ? 4 : 600];
+    static long fedBytes;
 
     static class Meter {
         long nanos, bytes;
@@ -86,7 +89,6 @@ public class StoreCost {
     public static void main(String[] arguments) {
         leader = new Node();
         follower = new Node();
-        other = new Node();
         leader.machine.onLead(1);
         load();
         var checkpoints = new Meter();
@@ -100,9 +102,9 @@ public class StoreCost {
                 passMillisecond(parcels);
             }
             long[] size = {0};
-            for (Node node : List.of(leader, follower, other)) {
+            for (Node node : round % 4 == 1 ? List.of(leader, follower) : List.<Node>of()) {
                 StateMachine.Checkpoint checkpoint = node.machine.checkpoint();
-                if (node == follower && round % 2 == 1) {
+                if (node == follower) {
                     checkpoints.run(() -> {
                         for (byte[] chunk; (chunk = checkpoint.nextChunk()) != null; ) {
                             size[0] += chunk.length;
@@ -115,7 +117,7 @@ public class StoreCost {
                     leader.group.report().commits(), leader.group.report().denials());
         }
         System.gc();
-        System.out.println("live MiB a replica " + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() >> 20) / 3);
+        System.out.println("live MiB a replica " + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() >> 20) / 2);
     }
 
     /** A round of replication takes 3 ms. */
@@ -135,7 +137,6 @@ public class StoreCost {
         leader.meter.run(() -> lead(parcels, follows, batch));
         if (batch != null) {
             follower.meter.run(() -> follow(batch));
-            other.machine.apply(INDEXES[0], batch);
         }
     }
 
@@ -165,7 +166,7 @@ public class StoreCost {
             for (int slot = 0; slot < SLOTS; slot++) {
                 int container = slot * 11 % 14 < 11 ? share * SLOTS + slot : 0;
                 CONTAINER_IN[share][slot] = container;
-                writes.add(new Change.Put(key("slots", slot), fields("container", 4, "payload", 30)));
+                writes.add(new Change.Put(key("slots", slot), fields("container", container == 0 ? 2 : 4, "payload", 30)));
                 if (container != 0) {
                     writes.add(new Change.Put(key("containers", container), container()));
                 }
@@ -178,7 +179,7 @@ public class StoreCost {
     }
 
     static ToGroup transaction() {
-        int kind = RANDOM.nextInt(57);
+        int kind = MOVES ? 30 + RANDOM.nextInt(21) : RANDOM.nextInt(57);
         int share = RANDOM.nextInt(8) < 3 ? 5 * RANDOM.nextInt(SHARES / 5) + 1 : 1 + RANDOM.nextInt(SHARES);
         int from = pick(share, true);
         int number = CONTAINER_IN[share][from];
@@ -197,7 +198,18 @@ public class StoreCost {
         CONTAINER_IN[share][from] = 0;
         CONTAINER_IN[target][to] = number;
         Key source = key("slots", from), sink = key("slots", to);
-        Write leave = new Change.Patch(source, fields("container", 4)), enter = new Change.Patch(sink, fields("container", 4));
+        Write leave = new Change.Patch(source, fields("container", 2)), enter = new Change.Patch(sink, fields("container", 4));
+        if (MOVES) {
+            var reads = new TreeMap<Integer, List<Span>>();
+            var writes = new TreeMap<Integer, List<Write>>();
+            int[] shares = {number / SLOTS, share, target};
+            Write[] each = {new Change.Patch(container, fields("payload", 130, "place", 4, "tally", 6)), leave, enter};
+            for (int i = 0; i < 3; i++) {
+                reads.computeIfAbsent(shares[i], id -> new ArrayList<>()).add(each[i].key());
+                writes.computeIfAbsent(shares[i], id -> new ArrayList<>()).add(each[i]);
+            }
+            return validate(reads.keySet().stream().map(id -> new Part(id, reads.get(id), List.of(), writes.get(id))).toList());
+        }
         if (target == share) {
             Write moved = new Change.Patch(container, fields("place", 4, "tally", 6));
             return validate(List.of(new Part(share, List.of(container, source, sink), List.of(), List.of(moved, leave, enter))));
@@ -210,7 +222,7 @@ public class StoreCost {
     static int pick(int share, boolean full) {
         while (true) {
             int slot = RANDOM.nextBoolean() ? 10 * RANDOM.nextInt(SLOTS / 10) : RANDOM.nextInt(SLOTS);
-            if ((CONTAINER_IN[share][slot] != 0) == full && millis - USED_AT_MILLIS[share][slot] > 60) {
+            if ((CONTAINER_IN[share][slot] != 0) == full && millis - USED_AT_MILLIS[share][slot] > (MOVES ? 20 : 60)) {
                 USED_AT_MILLIS[share][slot] = millis;
                 return slot;
             }
@@ -219,8 +231,11 @@ public class StoreCost {
 
     static ToGroup validate(List<Part> parts) {
         long now = leader.loop.nowMicros();
-        var id = new TxId(1, RANDOM.nextInt(600) * 0x9E3779B97F4A7C15L, now - 30_000 + ids++ % 1000);
-        return new ToGroup.Validate(0, List.of(1), new Attempt(id, 1, 0, now - 30_000, 0, parts), false);
+        int origin = RANDOM.nextInt(BIRTHS.length);
+        long birth = ++BIRTHS[origin] + 10_000;
+        var id = new TxId(1, origin * 2 * 0x9E3779B97F4A7C15L, birth);
+        var delivered = new Acknowledgement.Delivered(List.of(new Acknowledgement.Births(0, birth - (MOVES ? 1024 : 10))));
+        return new ToGroup.Validate(0, List.of(1), new Attempt(id, 1, 0, now - (MOVES ? 10_000 : 30_000), delivered, parts, 0), false);
     }
 
     static byte[] parcel(ToGroup message) {
@@ -234,7 +249,7 @@ public class StoreCost {
     }
 
     static byte[] container() {
-        return fields("payload", 223, "place", 4, "status", 26, "tally", 6);
+        return fields("payload", MOVES ? 130 : 223, "place", 4, "status", 26, "tally", 6);
     }
 
     static byte[] fields(Object... namesAndSizes) {
