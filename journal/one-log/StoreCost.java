@@ -28,11 +28,11 @@ public class StoreCost {
     static final SplittableRandom RANDOM = new SplittableRandom(1);
     static final int[][] CONTAINER_IN = new int[SHARES + 1][SLOTS];
     static final int[][] USED_AT_MILLIS = new int[SHARES + 1][SLOTS];
-    static final Deque<byte[]> PROPOSED = new ArrayDeque<>();
+    static final Deque<byte[]> PROPOSED = new ArrayDeque<>(), COMMITTED = new ArrayDeque<>();
     static final int[] HELD = new int[SHARES + 1];
     static final long[] INDEXES = new long[2];
     static Node leader, follower;
-    static int millis = 1000;
+    static int millis = 1000, aheadMillis;
     static final long[] BIRTHS = new long[MOVES ? 4 : 600];
     static long fedBytes;
 
@@ -86,38 +86,56 @@ public class StoreCost {
         }
     }
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws Exception {
         leader = new Node();
         follower = new Node();
         leader.machine.onLead(1);
         load();
+        System.out.printf("loaded in %d ms%n", follower.meter.nanos / 1_000_000);
+        leader.meter.take();
+        follower.meter.take();
         var checkpoints = new Meter();
         for (int round = 0; round < (arguments.length > 0 ? Integer.parseInt(arguments[0]) : 10); round++) {
             fedBytes = 0;
-            for (int done = 0; done < COMMITS; done += PER_MILLI) {
+            // The work of each is done in one go, so that they do not share the processor's cache more than real servers do.
+            List<List<byte[]>> byMilli = new ArrayList<>();
+            for (int done = 0; done < COMMITS; done += PER_MILLI, aheadMillis++) {
                 List<byte[]> parcels = new ArrayList<>();
-                for (int i = 0; i < PER_MILLI; i++) {
-                    parcels.add(parcel(transaction()));
+                for (int i = 0; i < PER_MILLI; i += 10) {
+                    var parcel = new ByteWriter().writeLong(1);
+                    for (int each = 0; each < 10; each++) {
+                        transaction().write(parcel);
+                    }
+                    parcels.add(parcel.toArray());
                 }
-                passMillisecond(parcels);
+                byMilli.add(parcels);
             }
+            aheadMillis = 0;
+            byMilli.forEach(parcels -> passMillisecond(parcels.stream().map(byte[]::clone).toList()));
+            catchUp();
             long[] size = {0};
             for (Node node : round % 4 == 1 ? List.of(leader, follower) : List.<Node>of()) {
                 StateMachine.Checkpoint checkpoint = node.machine.checkpoint();
                 if (node == follower) {
-                    checkpoints.run(() -> {
-                        for (byte[] chunk; (chunk = checkpoint.nextChunk()) != null; ) {
-                            size[0] += chunk.length;
+                    StateMachine.Restore restore = round == 1 ? node.machine.restore() : null;
+                    var restoring = new Meter();
+                    for (byte[][] chunk = {{}}; chunk[0] != null; ) {
+                        size[0] += chunk[0].length;
+                        checkpoints.run(() -> chunk[0] = checkpoint.nextChunk());
+                        if (restore != null && chunk[0] != null) {
+                            restoring.run(() -> restore.accept(chunk[0]));
                         }
-                    });
+                    }
+                    System.out.printf("restored in %d ms%n", restoring.nanos / 1_000_000);
                 }
             }
             System.out.printf("leader %s  follower %s  checkpoint of %d MB %s  sent %d B  commits %d denials %d%n",
                     leader.meter.take(), follower.meter.take(), size[0] >> 20, checkpoints.take(), fedBytes / COMMITS,
                     leader.group.report().commits(), leader.group.report().denials());
         }
-        System.gc();
-        System.out.println("live MiB a replica " + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() >> 20) / 2);
+        String histogram = (String) ManagementFactory.getPlatformMBeanServer().invoke(new javax.management.ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram", new Object[] {null}, new String[] {String[].class.getName()});
+        System.out.println("live MiB a replica " + (Long.parseLong(histogram.strip().replaceAll("(?s).* ", "")) >> 20) / 2);
     }
 
     /** A round of replication takes 3 ms. */
@@ -136,7 +154,13 @@ public class StoreCost {
         byte[] batch = millis % 3 == 0 || PROPOSED.size() > 1 ? PROPOSED.poll() : null;
         leader.meter.run(() -> lead(parcels, follows, batch));
         if (batch != null) {
-            follower.meter.run(() -> follow(batch));
+            COMMITTED.add(batch);
+        }
+    }
+
+    static void catchUp() {
+        while (!COMMITTED.isEmpty()) {
+            follower.meter.run(() -> follow(COMMITTED.remove()));
         }
     }
 
@@ -154,7 +178,7 @@ public class StoreCost {
     }
 
     static void follow(byte[] batch) {
-        follower.machine.apply(INDEXES[0], batch);
+        follower.machine.apply(++INDEXES[1], batch);
     }
 
     static void load() {
@@ -175,6 +199,7 @@ public class StoreCost {
             for (int i = 0; i < 60; i++) {
                 passMillisecond(List.of());
             }
+            catchUp();
         }
     }
 
@@ -222,15 +247,15 @@ public class StoreCost {
     static int pick(int share, boolean full) {
         while (true) {
             int slot = RANDOM.nextBoolean() ? 10 * RANDOM.nextInt(SLOTS / 10) : RANDOM.nextInt(SLOTS);
-            if ((CONTAINER_IN[share][slot] != 0) == full && millis - USED_AT_MILLIS[share][slot] > (MOVES ? 20 : 60)) {
-                USED_AT_MILLIS[share][slot] = millis;
+            if ((CONTAINER_IN[share][slot] != 0) == full && millis + aheadMillis - USED_AT_MILLIS[share][slot] > (MOVES ? 20 : 60)) {
+                USED_AT_MILLIS[share][slot] = millis + aheadMillis;
                 return slot;
             }
         }
     }
 
     static ToGroup validate(List<Part> parts) {
-        long now = leader.loop.nowMicros();
+        long now = leader.loop.nowMicros() + 1000L * aheadMillis;
         int origin = RANDOM.nextInt(BIRTHS.length);
         long birth = ++BIRTHS[origin] + 10_000;
         var id = new TxId(1, origin * 2 * 0x9E3779B97F4A7C15L, birth);

@@ -103,7 +103,7 @@ public final class Restorer {
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 for (Change.Put put : block.objects()) {
-                    sizes[block.share()] += ShareObjects.heldBytes(put.key(), put.object());
+                    sizes[block.share()] += ShareObjects.heldBytes(put.key().length(), put.object().length);
                 }
             }
         }

@@ -14,7 +14,6 @@ import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.IdRanges;
-import dev.hawser.server.store.log.Entries;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -99,8 +98,6 @@ final class Specimens {
             return Fields.of(text(), new byte[] {5});
         } else if (kind == Slice.class) {
             return Slice.of(Fields.of(text(), new byte[] {6}));
-        } else if (kind == Entries.class) {
-            return new Entries((Slice) make(Slice.class));
         } else if (kind == Key.class) {
             return Key.of(text()).plusLong(random.nextInt());
         } else if (kind == Instant.class) {

@@ -80,6 +80,14 @@ public final class ChangeCursor {
         return kind == PATCH || kind == ADD;
     }
 
+    public boolean isDelete() {
+        return kind == DELETE;
+    }
+
+    public Key key() {
+        return Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
+    }
+
     public Change decode() {
         return Change.read(new ByteReader(array, start, end() - start));
     }

@@ -1,6 +1,7 @@
 package dev.hawser.kernel.objects;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import java.util.Arrays;
 
 /** Stands on one of some {@link Fields} after another. It can be used again, and a step allocates nothing. */
 final class FieldWalk {
@@ -38,6 +39,11 @@ final class FieldWalk {
 
     boolean hasValue() {
         return end > valueStart;
+    }
+
+    /** Returns true only if a merge would write the field's two lengths as they are. A sender may have padded them. */
+    boolean hasShortLengths() {
+        return nameStart - start == 1 && valueStart - nameEnd == (end - valueStart < 128 ? 1 : 2);
     }
 
     /** Passes the fields whose names are below that of the other walk, and tells whether it then stands on that. */

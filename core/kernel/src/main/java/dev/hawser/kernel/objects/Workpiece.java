@@ -23,7 +23,7 @@ public final class Workpiece {
         present = false;
     }
 
-    /** Starts from the object in a part of an array, which it does not change. */
+    /** Starts from the object in a part of an array, which only {@link #tryInPlace} changes. */
     public void set(byte[] source, int from, int to) {
         array = source;
         start = from;
@@ -41,6 +41,35 @@ public final class Workpiece {
                 set(Objects.requireNonNull(counter), 0, counter.length);
             }
         }
+    }
+
+    /**
+     * Makes a patch in the very array that was {@linkplain #set given}, if it only replaces values by others of their lengths, and tells
+     * whether it has. If not, it may have replaced some, and {@link #apply} still gives the right object.
+     */
+    public boolean tryInPlace(ChangeCursor change) {
+        if (change.kind() != ChangeCursor.PATCH) {
+            return false;
+        }
+        old.startOn(array, start, end);
+        for (fresh.startOn(change.array(), change.dataStart(), change.end()); fresh.present; fresh.advance()) {
+            int length = fresh.end - fresh.valueStart;
+            if (!old.skipTo(fresh) || old.end - old.valueStart != length || length == 0 || !old.hasShortLengths()) {
+                return false;
+            }
+            System.arraycopy(fresh.array, fresh.valueStart, array, old.valueStart, length);
+            old.advance();
+        }
+        return true;
+    }
+
+    /** Returns the array that has the object, until the next change. */
+    public byte[] array() {
+        return array;
+    }
+
+    public int start() {
+        return start;
     }
 
     public boolean isPresent() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param objects each with the time of its last write
  * @param deletes the keys that were deleted above the horizon, each with the time of that
  */
-public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWrite, long horizon) {
+public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWrite, long horizon) {
     /** Returns the copy as if it had forgotten all its deletes. */
     public ShareCopy withoutDeletes() {
         return deletes.size() == 0 ? this : new ShareCopy(objects, Tree.empty(), lastWrite, lastWrite);
@@ -31,7 +31,7 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
         return chunksAfter(0, chunkBytes);
     }
 
-    /** Encodes only the objects and deletes that are later than the time, without looking at the others. */
+    /** Encodes only the objects and deletes that are later than the time. */
     public Chunks chunksAfter(long time, int chunkBytes) {
         return new Chunks(this, time, chunkBytes);
     }
@@ -47,9 +47,9 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
     /** Encodes the keys from this one on, as far as they fit into a chunk. It exceeds the size by one object at most. */
     public Stretch stretchFrom(Key from, int chunkBytes) {
         var rest = new KeyRange(from, KeyRange.ALL.to());
-        Cursor<byte[]> present = objects.scan(rest);
+        ObjectTable.Walk present = objects.scan(rest);
         Cursor<Boolean> deleted = deletes.scan(rest);
-        Key object = nextKey(present);
+        Key object = present.next() ? present.key() : null;
         Key delete = nextKey(deleted);
         ByteWriter out = new ByteWriter(4096).writeVarint(lastWrite).writeVarint(horizon);
         int headerBytes = out.size();
@@ -60,8 +60,8 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
             if (out.size() > headerBytes && out.size() >= chunkBytes) {
                 return new Stretch(out.toArray(), keyCount, key);
             } else if (isObject) {
-                writeObject(out, key, present.time(), present.value());
-                object = nextKey(present);
+                writeObject(out, present);
+                object = present.next() ? present.key() : null;
             } else {
                 writeDelete(out, key, deleted.time());
                 delete = nextKey(deleted);
@@ -75,9 +75,9 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
         return cursor.next() ? cursor.key() : null;
     }
 
-    private static void writeObject(ByteWriter out, Key key, long time, byte[] object) {
-        key.write(out);
-        out.writeVarint(time).writeBoolean(true).writeBytes(object);
+    private static void writeObject(ByteWriter out, ObjectTable.Walk object) {
+        object.writeKey(out);
+        object.writeValue(out.writeVarint(object.time()).writeBoolean(true));
     }
 
     private static void writeDelete(ByteWriter out, Key key, long time) {
@@ -89,15 +89,17 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
     public static final class Chunks implements Iterator<byte[]> {
         private final ShareCopy copy;
         private final int chunkBytes;
-        private final Walk<byte[]> present;
-        private final Walk<Boolean> deleted;
+        private final long after;
+        private final ObjectTable.Walk present;
+        private final Cursor<Boolean> deleted;
         private boolean finished;
 
         private Chunks(ShareCopy copy, long after, int chunkBytes) {
             this.copy = copy;
             this.chunkBytes = chunkBytes;
-            present = new Walk<>(copy.objects, after);
-            deleted = new Walk<>(copy.deletes, after);
+            this.after = after;
+            present = copy.objects.scanAfter(after);
+            deleted = copy.deletes.scan(KeyRange.ALL);
         }
 
         @Override
@@ -127,51 +129,12 @@ public record ShareCopy(Tree<byte[]> objects, Tree<Boolean> deletes, long lastWr
 
         private void writeOne(ByteWriter out) {
             if (present.next()) {
-                writeObject(out, present.key(), present.time(), present.value());
-            } else if (deleted.next()) {
-                writeDelete(out, deleted.key(), deleted.time());
-            } else {
+                writeObject(out, present);
+            } else if (!deleted.next()) {
                 finished = true;
+            } else if (deleted.time() > after) {
+                writeDelete(out, deleted.key(), deleted.time());
             }
-        }
-    }
-
-    /** Goes through those of a tree's values that are later than a time, in the order of their keys. */
-    private static final class Walk<V> {
-        private final Tree<V> tree;
-        private final long after;
-        private Cursor<V> cursor;
-        private boolean finished;
-
-        Walk(Tree<V> tree, long after) {
-            this.tree = tree;
-            this.after = after;
-            cursor = tree.scan(KeyRange.ALL);
-        }
-
-        boolean next() {
-            finished = finished || !cursor.next();
-            if (finished || cursor.time() > after) {
-                return !finished;
-            }
-            Key later = tree.firstAfter(new KeyRange(cursor.key(), KeyRange.ALL.to()), after);
-            finished = later == null;
-            if (later != null) {
-                cursor = tree.scan(new KeyRange(later, KeyRange.ALL.to()));
-            }
-            return next();
-        }
-
-        Key key() {
-            return cursor.key();
-        }
-
-        long time() {
-            return cursor.time();
-        }
-
-        V value() {
-            return cursor.value();
         }
     }
 }

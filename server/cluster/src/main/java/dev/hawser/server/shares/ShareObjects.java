@@ -1,16 +1,15 @@
 package dev.hawser.server.shares;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.OrderedMap;
 import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Write;
-import java.util.Objects;
-import java.util.function.Consumer;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.Workpiece;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * write is enough to validate a read, and to work out the net change since any view.
  */
 public final class ShareObjects implements ShareView {
-    /** The headers of its arrays and records, and its part of the tree, with references of eight bytes. */
+    /** Its time, slot and hint, and its part of its page's gap and of the tree. */
     private static final int HELD_BYTES_PER_ENTRY = 80;
 
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
@@ -27,8 +26,7 @@ public final class ShareObjects implements ShareView {
     /** The first write after a freeze copies the nodes of the tree that lead to its key. */
     private static final int COPIED_BYTES_PER_WRITE = 256;
 
-    /** The tree keeps the time of each key's last write. */
-    private final TreeEditor<byte[]> objects = new TreeEditor<>();
+    private final ObjectEditor objects = new ObjectEditor();
 
     /** Only its keys and their times matter. */
     private final TreeEditor<Boolean> deletes = new TreeEditor<>();
@@ -40,12 +38,12 @@ public final class ShareObjects implements ShareView {
     private long deleteBytes;
     private long releasedBytes;
 
-    /** Returns about how much of the heap an object takes in a share, or 0 for none. */
-    public static long heldBytes(Key key, byte @Nullable [] object) {
-        if (object == null) {
+    /** Returns about how much of the heap an object of this length takes in a share. An absent one has the length -1. */
+    public static long heldBytes(int keyBytes, int objectBytes) {
+        if (objectBytes < 0) {
             return 0;
         }
-        return HELD_BYTES_PER_ENTRY + key.length() + (object.length > LARGE_OBJECT_BYTES ? 2L : 1L) * object.length;
+        return HELD_BYTES_PER_ENTRY + keyBytes + (objectBytes > LARGE_OBJECT_BYTES ? 2L : 1L) * objectBytes;
     }
 
     /** Returns about how much of the heap a delete takes for as long as it is remembered. */
@@ -55,7 +53,7 @@ public final class ShareObjects implements ShareView {
 
     /** Returns about how much of the heap it has let go of so far. A frozen copy keeps alive what it had of that. */
     public long releasedBytes() {
-        return releasedBytes;
+        return releasedBytes + objects.releasedBytes();
     }
 
     /** Returns about how much of the heap its objects and remembered deletes take. */
@@ -74,13 +72,18 @@ public final class ShareObjects implements ShareView {
     }
 
     @Override
-    public TreeEditor<byte[]> copyOfObjects() {
-        return objects.freeze().edit();
+    public int sizeOf(Key key) {
+        return objects.sizeOf(key);
     }
 
     @Override
-    public OrderedMap<byte[]> objects() {
-        return objects;
+    public ObjectEditor copyOfObjects() {
+        return objects.fork();
+    }
+
+    @Override
+    public ObjectTable objects() {
+        return objects.table();
     }
 
     /** Returns the highest time of any write so far. */
@@ -98,11 +101,15 @@ public final class ShareObjects implements ShareView {
         return largestBytes;
     }
 
-    /** Notes the look-ups that the write is likely to need. */
-    public void prefetchFor(Write write, Prefetcher prefetcher) {
-        prefetcher.add(objects, write.key());
-        if (write instanceof Change.Put || write instanceof Change.Delete) {
-            prefetcher.add(deletes, write.key());
+    ObjectEditor editor() {
+        return objects;
+    }
+
+    /** Notes the look-ups in trees that it takes to delete the key, or to add it. */
+    void prefetchTrees(Key key, boolean mayBeNew, Prefetcher prefetcher) {
+        prefetcher.add(deletes, key);
+        if (mayBeNew) {
+            objects.prefetchTree(key, prefetcher);
         }
     }
 
@@ -110,23 +117,30 @@ public final class ShareObjects implements ShareView {
     public boolean apply(Change change, long time) {
         lastWrite = Math.max(lastWrite, time);
         Key key = change.key();
-        if (change instanceof Change.Delete) {
-            byte[] removed = objects.remove(key);
-            if (removed != null) {
-                release(heldBytes(key, removed));
-                rememberDelete(key, time);
-            }
-            return removed != null;
+        int before = objects.sizeOf(key);
+        int after = objects.apply(change, time);
+        count(key.length(), before, after);
+        noteExistence(key, before, after, time);
+        return before >= 0 || after >= 0;
+    }
+
+    /** Makes an encoded change, to whose key the editor has just gone, with the help of a workpiece. */
+    void applyToSought(ChangeCursor change, long time, Workpiece object) {
+        lastWrite = Math.max(lastWrite, time);
+        int before = objects.objectBytes();
+        int after = objects.apply(change, time, object);
+        count(change.keyEnd() - change.keyStart(), before, after);
+        if (before < 0 || after < 0) {
+            noteExistence(change.key(), before, after, time);
         }
-        // Adds that commute can be applied out of time order. The tree then keeps the later time.
-        objects.update(key, time, before -> {
-            if (before == null) {
-                forgetDelete(key);
-            }
-            release(heldBytes(key, before));
-            return counted(key, Objects.requireNonNull(change.applyTo(before)));
-        });
-        return true;
+    }
+
+    private void noteExistence(Key key, int bytesBefore, int bytesAfter, long time) {
+        if (bytesBefore < 0 && bytesAfter >= 0) {
+            forgetDelete(key);
+        } else if (bytesBefore >= 0 && bytesAfter < 0) {
+            rememberDelete(key, time);
+        }
     }
 
     @Override
@@ -135,16 +149,16 @@ public final class ShareObjects implements ShareView {
             return null;
         }
         if (span instanceof KeyRange range) {
-            Key written = objects.firstAfter(range, time);
-            return written != null ? written : deletes.firstAfter(range, time);
+            // Deletes come first. A page keeps the time of an object that it has lost, and would be searched in vain.
+            Key deleted = deletes.firstAfter(range, time);
+            return deleted != null ? deleted : objects.firstAfter(range, time);
         }
         return lastWriteOf(span.from()) > time ? span.from() : null;
     }
 
     @Override
     public long lastWriteOf(Key key) {
-        long written = objects.timeOf(key);
-        return written > 0 ? written : deletes.timeOf(key);
+        return objects.seek(key) ? objects.time() : deletes.timeOf(key);
     }
 
     public void forgetDeletesThrough(long time) {
@@ -159,43 +173,29 @@ public final class ShareObjects implements ShareView {
         return new ShareCopy(objects.freeze(), deletes.freeze(), lastWrite, horizon);
     }
 
-    /** Adds a chunk that {@link ShareCopy#chunks} made. */
+    /** Takes a chunk of a {@link ShareCopy}, whose objects and deletes replace what is here under their keys. */
     public void load(ByteReader chunk) {
-        read(chunk, key -> {});
-    }
-
-    /** Takes a chunk of a later copy of the same share, whose objects and deletes replace what is here under their keys. */
-    public void overlay(ByteReader chunk) {
-        read(chunk, key -> {
-            release(heldBytes(key, objects.remove(key)));
-            forgetDelete(key);
-        });
-    }
-
-    private void read(ByteReader chunk, Consumer<Key> makeRoom) {
         lastWrite = chunk.readVarint();
         horizon = chunk.readVarint();
         while (chunk.hasMore()) {
             Key key = Key.read(chunk);
             long time = chunk.readVarint();
-            makeRoom.accept(key);
-            if (chunk.readBoolean()) {
-                objects.put(key, time, counted(key, chunk.readBytes()));
+            Slice object = chunk.readBoolean() ? chunk.readSlice() : null;
+            count(key.length(), objects.sizeOf(key), object == null ? -1 : object.length());
+            forgetDelete(key);
+            if (object != null) {
+                objects.put(time, object.array(), object.offset(), chunk.position());
             } else {
+                objects.remove();
                 rememberDelete(key, time);
             }
         }
     }
 
-    private byte[] counted(Key key, byte[] object) {
-        heldBytes += heldBytes(key, object);
-        largestBytes = Math.max(largestBytes, object.length);
-        return object;
-    }
-
-    private void release(long bytes) {
-        heldBytes -= bytes;
-        releasedBytes += bytes + COPIED_BYTES_PER_WRITE;
+    private void count(int keyBytes, int bytesBefore, int bytesAfter) {
+        heldBytes += heldBytes(keyBytes, bytesAfter) - heldBytes(keyBytes, bytesBefore);
+        largestBytes = Math.max(largestBytes, bytesAfter);
+        releasedBytes += COPIED_BYTES_PER_WRITE;
     }
 
     private void rememberDelete(Key key, long time) {
@@ -206,7 +206,8 @@ public final class ShareObjects implements ShareView {
 
     private void forgetDelete(Key key) {
         if (deletes.remove(key) != null) {
-            release(heldBytesOfDelete(key));
+            heldBytes -= heldBytesOfDelete(key);
+            releasedBytes += heldBytesOfDelete(key) + COPIED_BYTES_PER_WRITE;
             deleteBytes -= heldBytesOfDelete(key);
         }
     }

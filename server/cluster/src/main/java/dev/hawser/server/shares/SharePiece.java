@@ -13,7 +13,7 @@ import dev.hawser.kernel.wire.Bookmark;
  * @param number counts the pieces of the pass from 0
  * @param through the share's closed time at that moment, so whatever the pass lacks has a later time
  * @param sealed whether the share had been sealed by then, in which case {@code through} is the time of the seal
- * @param data for {@link ShareObjects#overlay}
+ * @param data for {@link ShareObjects#load}
  */
 public record SharePiece(
         int share,

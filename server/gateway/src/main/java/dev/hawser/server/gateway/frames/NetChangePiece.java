@@ -9,6 +9,8 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.gateway.hub.Entries;
+import dev.hawser.server.memory.Room;
+import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareCopy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class NetChangePiece implements Piece {
     private final boolean isExact;
 
     private final Cursor<Boolean> deletes;
-    private final Cursor<byte[]> objects;
+    private final ObjectTable.Walk objects;
     private final FoldedChanges later;
     private boolean hasDeletes;
     private boolean hasObjects;
@@ -38,7 +40,7 @@ final class NetChangePiece implements Piece {
     private boolean done;
 
     private NetChangePiece(
-            Section.Kind kind, ResumePoint start, Tree<byte[]> objects, Tree<Boolean> deletes, FoldedChanges later) {
+            Section.Kind kind, ResumePoint start, ObjectTable objects, Tree<Boolean> deletes, FoldedChanges later) {
         this.kind = kind;
         this.start = start;
         this.isExact = kind == Section.Kind.NET_CHANGE;
@@ -70,7 +72,7 @@ final class NetChangePiece implements Piece {
 
     /** Is for a process that has all that came before the changes. It knows no view, and so has no use for its resume points. */
     static Piece of(int share, FoldedChanges changes) {
-        return new NetChangePiece(Section.Kind.NET_CHANGE, allAt(0, share), Tree.empty(), Tree.empty(), changes);
+        return new NetChangePiece(Section.Kind.NET_CHANGE, allAt(0, share), ObjectTable.empty(), Tree.empty(), changes);
     }
 
     private static ResumePoint allAt(long view, int share) {

@@ -1,26 +1,27 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.keys.Prefetcher;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareObjects;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
- * folded in batches because each new base copies the nodes of the tree that it touches.
+ * folded in batches because each new base copies the pages that it touches.
  */
 final class TailFolder {
-    private static final int CHANGES_PER_SLICE = 32;
+    private static final int CHANGES_PER_SLICE = 128;
 
     private final Loop loop;
     private final Map<HeldShare, Fold> folds = new LinkedHashMap<>();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final ChangeQueue queue =
+            new ChangeQueue(unused -> Objects.requireNonNull(this.folding).objects());
+    private @Nullable HeldShare folding;
     private boolean isSlicePosted;
 
     TailFolder(Loop loop) {
@@ -62,12 +63,12 @@ final class TailFolder {
     }
 
     private void runSliceOf(Fold fold) {
-        if (fold.runSlice(prefetcher)) {
+        folding = fold.share;
+        if (fold.runSlice(queue)) {
             folds.remove(fold.share);
         }
+        folding = null;
     }
-
-    private record Timed(Change change, long time) {}
 
     private static final class Fold {
         private final HeldShare share;
@@ -75,7 +76,10 @@ final class TailFolder {
         private final long forgetThrough;
         private final long tailBytesAtStart;
         private final ByteReader log;
-        private ByteReader changes = new ByteReader(new byte[0]);
+
+        // What is left of the entry in hand.
+        private int position;
+        private int end;
         private long time;
 
         Fold(HeldShare share, Entries entries, long forgetThrough) {
@@ -87,13 +91,13 @@ final class TailFolder {
         }
 
         /** Does some of the work, and tells whether that was the last of it. */
-        boolean runSlice(Prefetcher prefetcher) {
+        boolean runSlice(ChangeQueue queue) {
             if (share.isDiscarded()) {
                 return true;
             }
             ShareObjects objects = share.objects();
-            foldSome(objects, prefetcher);
-            if (changes.hasMore() || log.hasMore()) {
+            foldSome(queue);
+            if (position < end || log.hasMore()) {
                 return false;
             }
             objects.forgetDeletesThrough(forgetThrough);
@@ -101,21 +105,20 @@ final class TailFolder {
             return true;
         }
 
-        private void foldSome(ShareObjects objects, Prefetcher prefetcher) {
-            List<Timed> slice = new ArrayList<>(CHANGES_PER_SLICE);
-            while (slice.size() < CHANGES_PER_SLICE && (changes.hasMore() || log.hasMore())) {
-                if (changes.hasMore()) {
-                    Change change = Change.read(changes);
-                    objects.prefetchFor(change, prefetcher);
-                    slice.add(new Timed(change, time));
+        private void foldSome(ChangeQueue queue) {
+            byte[] array = entries.encoded().array();
+            for (int changes = 0; changes < CHANGES_PER_SLICE && (position < end || log.hasMore()); ) {
+                if (position < end) {
+                    position = queue.add(share.tap().share(), time, array, position, end);
+                    changes++;
                 } else {
                     LogEntry entry = LogEntry.read(log);
                     time = entry.time();
-                    changes = entry.changes().reader();
+                    position = entry.changes().offset();
+                    end = log.position();
                 }
             }
-            prefetcher.run();
-            slice.forEach(next -> objects.apply(next.change(), next.time()));
+            queue.flush();
         }
     }
 }

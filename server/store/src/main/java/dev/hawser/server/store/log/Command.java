@@ -3,6 +3,7 @@ package dev.hawser.server.store.log;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -51,21 +52,21 @@ public sealed interface Command {
         }
     }
 
-    /** An attempt has committed at once, and made these entries. */
+    /** An attempt has committed at once, and made these entries. They are encoded as the feed sends them: a share's number before each. */
     record Committed(
             AttemptId attempt,
             long time,
             Acknowledgement acknowledgement,
             List<Integer> groups,
             Author author,
-            Entries entries)
+            Slice entries)
             implements Command {
         @Override
         public void write(ByteWriter out) {
             attempt.write(out.writeByte(100));
             acknowledgement.write(out.writeVarint(time));
             author.write(out.writeInts(groups));
-            out.writeSlice(entries.bytes());
+            out.writeSlice(entries);
         }
     }
 
@@ -355,7 +356,7 @@ public sealed interface Command {
                         Acknowledgement.read(in),
                         in.readList(ByteReader::readInt),
                         Author.read(in),
-                        new Entries(in.readSlice()));
+                        in.readSlice());
             case 101 ->
                 new Prepare(
                         in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint(), Author.read(in));

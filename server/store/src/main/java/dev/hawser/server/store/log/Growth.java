@@ -37,11 +37,8 @@ public final class Growth {
         Map<Key, Long> writtenBytes = new HashMap<>();
         for (Write write : part.writes()) {
             long written = writtenBytes.merge(write.key(), (long) bytesOf(write), Long::sum);
-            if (write.isPatch()) {
-                byte[] before = share.objectAt(write.key());
-                if (written + (before == null ? 0 : before.length) > Fields.MAX_OBJECT_BYTES) {
-                    return true;
-                }
+            if (write.isPatch() && written + Math.max(0, share.sizeOf(write.key())) > Fields.MAX_OBJECT_BYTES) {
+                return true;
             }
         }
         return false;
@@ -67,9 +64,7 @@ public final class Growth {
         NavigableSet<Key> atRisk = new TreeSet<>();
         for (Write write : part.writes()) {
             long written = writtenBytes.merge(write.key(), (long) bytesOf(write), Long::sum);
-            byte[] before = write.isPatch() ? share.objectAt(write.key()) : null;
-            if (write.isPatch()
-                    && written + Math.max(madeBytes, before == null ? 0 : before.length) > Fields.MAX_OBJECT_BYTES) {
+            if (write.isPatch() && written + Math.max(madeBytes, share.sizeOf(write.key())) > Fields.MAX_OBJECT_BYTES) {
                 atRisk.add(write.key());
             }
         }

@@ -4,12 +4,13 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.objects.TreeWorkspace;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
 import java.util.HashSet;
@@ -104,8 +105,7 @@ public final class Rehearsal {
         long grownBytes = 0;
         for (Part part : attempt.parts()) {
             ShareView share = shares.apply(part.share());
-            Set<Key> changed = new HashSet<>();
-            Workspace copy = copyOf(share, changed);
+            var copy = new Trial(share.copyOfObjects());
             var effects = new Effects(copy, Long.MAX_VALUE, attempt.id());
             for (Write write : part.writes()) {
                 charging = write instanceof Write.Place || write.isPatch();
@@ -113,37 +113,56 @@ public final class Rehearsal {
                     return Obstacle.lasting(Denial.Reason.TOO_MUCH_WORK, part.share(), write.key());
                 }
                 effects.apply(write);
-                if (write.isPatch() && sizeOf(copy.get(write.key())) > Fields.MAX_OBJECT_BYTES) {
+                if (write.isPatch() && copy.objects.sizeOf(write.key()) > Fields.MAX_OBJECT_BYTES) {
                     return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
                 }
             }
-            for (Key key : changed) {
-                grownBytes +=
-                        ShareObjects.heldBytes(key, copy.get(key)) - ShareObjects.heldBytes(key, share.objectAt(key));
+            for (Key key : copy.changed) {
+                grownBytes += ShareObjects.heldBytes(key.length(), copy.objects.sizeOf(key))
+                        - ShareObjects.heldBytes(key.length(), share.sizeOf(key));
             }
         }
         return grownBytes > 0 ? new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false) : null;
     }
 
-    /** While growth is forbidden, the copy notes which keys are changed. */
-    private Workspace copyOf(ShareView share, Set<Key> changed) {
-        return new TreeWorkspace(share.copyOfObjects(), (change, result) -> {
-            charge(change, result);
+    /** A copy of a share, which counts what the changes to it cost. */
+    private final class Trial implements Workspace {
+        final ObjectEditor objects;
+
+        /** They are noted only while growth is forbidden. */
+        final Set<Key> changed = new HashSet<>();
+
+        Trial(ObjectEditor objects) {
+            this.objects = objects;
+        }
+
+        @Override
+        public byte @Nullable [] get(Key key) {
+            return objects.get(key);
+        }
+
+        @Override
+        public @Nullable Key firstIn(KeyRange range) {
+            return objects.firstIn(range);
+        }
+
+        @Override
+        public @Nullable Key lastIn(KeyRange range) {
+            return objects.lastIn(range);
+        }
+
+        @Override
+        public void apply(Change change) {
+            objects.apply(change);
+            if (charging) {
+                int size = Math.max(0, objects.sizeOf(change.key()));
+                rehearsedBytes += change instanceof Change.Patch
+                        ? size / COPIED_BYTES_PER_BYTE
+                        : BYTES_PER_CHANGE + change.key().length() + size;
+            }
             if (growthForbidden) {
                 changed.add(change.key());
             }
-        });
-    }
-
-    private void charge(Change change, byte @Nullable [] result) {
-        if (charging) {
-            rehearsedBytes += change instanceof Change.Patch
-                    ? sizeOf(result) / COPIED_BYTES_PER_BYTE
-                    : BYTES_PER_CHANGE + change.key().length() + sizeOf(result);
         }
-    }
-
-    private static int sizeOf(byte @Nullable [] object) {
-        return object == null ? 0 : object.length;
     }
 }

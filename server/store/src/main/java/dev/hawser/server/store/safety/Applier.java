@@ -2,6 +2,7 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
@@ -13,7 +14,6 @@ import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
-import dev.hawser.server.store.log.Entries;
 import dev.hawser.server.store.log.FeedStep;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +81,7 @@ public final class Applier {
     }
 
     Result finish(List<@Nullable Vote> votes) {
+        state.changes.flush();
         deletedNow.forEach(this::dropIfEnded);
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), feed.takeArray(), seals);
@@ -101,7 +102,10 @@ public final class Applier {
         }
         if (command instanceof Command.Committed committed) {
             return apply(committed);
-        } else if (command instanceof Command.Prepare prepare) {
+        }
+        // Any other effect may look at the shares.
+        state.changes.flush();
+        if (command instanceof Command.Prepare prepare) {
             var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal(), prepare.author());
             state.ledger.acknowledge(prepare.attempt().id(), prepare.attempt().acknowledgement());
             notePartners(prepare.groups());
@@ -165,12 +169,15 @@ public final class Applier {
         long time = commit.time();
         invariant(time > state.last, "a commit at %s lies within the last time %s", time, state.last);
         state.last = time;
-        for (Entries.ShareChange next : commit.entries().changes()) {
-            state.shareToWrite(next.share()).apply(next.change(), time);
+        Slice entries = commit.entries();
+        for (ByteReader in = entries.reader(); in.hasMore(); ) {
+            int share = in.readInt();
+            for (int next = LogEntry.read(in).changes().offset(); next < in.position(); ) {
+                next = state.changes.add(share, time, entries.array(), next, in.position());
+            }
         }
         // A step that is past the limit will be dropped, so the rest of it need not be built.
         if (feed.size() <= FeedStep.MAX_BYTES) {
-            Slice entries = commit.entries().bytes();
             feed.writeRaw(entries.array(), entries.offset(), entries.length());
         }
         notePartners(commit.groups());

@@ -5,6 +5,8 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.server.shares.ObjectEditor;
+import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.log.Growth;
@@ -85,7 +87,7 @@ final class DecidedShare implements ShareView {
     private @Nullable TreeEditor<Boolean> sortedKeys;
 
     /** All objects of the share, once they have been needed in order. */
-    private @Nullable TreeEditor<byte[]> sortedObjects;
+    private @Nullable ObjectEditor sortedObjects;
 
     DecidedShare(GroupState applied, int id, Consumer<Version> onWrite) {
         this.applied = applied;
@@ -124,27 +126,37 @@ final class DecidedShare implements ShareView {
     }
 
     @Override
-    public TreeEditor<byte[]> objects() {
+    public int sizeOf(Key key) {
+        Version version = latest.get(key);
+        if (version == null) {
+            return base().sizeOf(key);
+        }
+        byte[] object = workOut(version);
+        return object == null ? -1 : object.length;
+    }
+
+    @Override
+    public ObjectTable objects() {
+        return sortedObjects().table();
+    }
+
+    private ObjectEditor sortedObjects() {
         if (sortedObjects == null) {
-            TreeEditor<byte[]> objects = base().copyOfObjects();
+            ObjectEditor objects = base().copyOfObjects();
             latest.values().forEach(version -> putInto(objects, version));
             sortedObjects = objects;
         }
         return sortedObjects;
     }
 
-    private void putInto(TreeEditor<byte[]> objects, Version version) {
+    private void putInto(ObjectEditor objects, Version version) {
         byte[] object = workOut(version);
-        if (object == null) {
-            objects.remove(version.key());
-        } else {
-            objects.put(version.key(), object);
-        }
+        objects.apply(object == null ? new Change.Delete(version.key()) : new Change.Put(version.key(), object));
     }
 
     @Override
-    public TreeEditor<byte[]> copyOfObjects() {
-        return objects().freeze().edit();
+    public ObjectEditor copyOfObjects() {
+        return sortedObjects().fork();
     }
 
     @Override
@@ -190,9 +202,7 @@ final class DecidedShare implements ShareView {
     public boolean apply(Change change, long time) {
         Version earlier = latest.get(change.key());
         if (change instanceof Change.Delete
-                && (earlier == null
-                        ? base().objectAt(change.key()) == null
-                        : earlier.change instanceof Change.Delete)) {
+                && (earlier == null ? base().sizeOf(change.key()) < 0 : earlier.change instanceof Change.Delete)) {
             return false;
         }
         var version = new Version(this, change, time, earlier);

@@ -9,7 +9,6 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
-import dev.hawser.server.store.log.Entries;
 import dev.hawser.server.store.log.FeedStep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -170,9 +169,8 @@ public final class Decider {
             var id = AttemptId.of(attempt);
             commits.commit(attempt, time, command.groups());
             if (entries.size() <= FeedStep.MAX_BYTES) {
-                var made = new Entries(entries.toSlice());
                 log(new Command.Committed(
-                        id, time, attempt.acknowledgement(), command.groups(), command.author(), made));
+                        id, time, attempt.acknowledgement(), command.groups(), command.author(), entries.toSlice()));
             } else {
                 // A place can move a whole list. Those changes would not fit into the log, but the writes do.
                 log(new Command.Prepare(command.groups(), attempt, time, command.author()));

@@ -118,8 +118,7 @@ public final class Effort {
 
         private void add(Part part, ShareView share, Key key) {
             if (excess == null) {
-                byte[] object = share.objectAt(key);
-                bytes += object == null ? 0 : object.length;
+                bytes += Math.max(0, share.sizeOf(key));
                 if (bytes > MAX_ATTEMPT_BYTES) {
                     excess = Obstacle.lasting(Denial.Reason.TOO_MUCH_WORK, part.share(), key);
                 }

@@ -16,6 +16,7 @@ import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.ledger.Ages;
@@ -42,6 +43,7 @@ public final class GroupState extends GroupView {
     final ByteWriter feedRoom = new ByteWriter();
 
     final ByteWriter entryRoom = new ByteWriter();
+    final ChangeQueue changes = new ChangeQueue(this::shareToWrite);
     final Lookahead lookahead = new Lookahead(this);
 
     private final ShareObjects neverWritten = new ShareObjects();

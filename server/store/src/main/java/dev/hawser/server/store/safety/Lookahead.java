@@ -2,15 +2,12 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.SharePrefetcher;
 import dev.hawser.server.store.log.Command;
-import dev.hawser.server.store.log.Entries;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +16,11 @@ final class Lookahead {
     private static final int MAX_ITEMS = 128;
 
     private final GroupState state;
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final SharePrefetcher prefetcher;
 
     Lookahead(GroupState state) {
         this.state = state;
+        prefetcher = new SharePrefetcher(state::share);
     }
 
     /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
@@ -34,8 +32,6 @@ final class Lookahead {
             Command command = commandOf.apply(next.next());
             if (command instanceof Command.Validate validate) {
                 addToDecide(validate.attempt());
-            } else if (command instanceof Command.Committed committed) {
-                add(committed.entries().changes());
             } else if (command instanceof Command.Commit commit) {
                 Prepared prepared = state.undecided.get(commit.attempt());
                 if (prepared != null) {
@@ -47,21 +43,15 @@ final class Lookahead {
         return count;
     }
 
-    private void add(List<Entries.ShareChange> changes) {
-        for (int i = 0; i < changes.size() && !prefetcher.isFull(); i++) {
-            state.share(changes.get(i).share()).prefetchFor(changes.get(i).change(), prefetcher);
-        }
-    }
-
     /** A read is mostly settled by the {@link RecentWrites}, and a put or a patch is decided without its object. */
     private void addToDecide(Attempt attempt) {
         for (Part part : attempt.parts()) {
             for (Guard guard : part.guards()) {
-                prefetcher.add(state.share(part.share()).objects(), guard.key());
+                prefetcher.add(part.share(), guard.key().hashCode());
             }
             for (Write write : part.writes()) {
                 if (!(write instanceof Change.Put || write instanceof Change.Patch)) {
-                    prefetcher.add(state.share(part.share()).objects(), write.key());
+                    prefetcher.add(part.share(), write.key().hashCode());
                 }
             }
         }
@@ -69,9 +59,8 @@ final class Lookahead {
 
     private void addToCommit(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            ShareObjects share = state.share(part.share());
             for (int i = 0; i < part.writes().size() && !prefetcher.isFull(); i++) {
-                share.prefetchFor(part.writes().get(i), prefetcher);
+                prefetcher.add(part.share(), part.writes().get(i).key().hashCode());
             }
         }
     }

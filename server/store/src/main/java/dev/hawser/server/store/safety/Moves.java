@@ -216,7 +216,7 @@ public final class Moves {
                 share,
                 piece.since());
         ShareObjects objects = Objects.requireNonNull(inTransit.get(share));
-        objects.overlay(new ByteReader(piece.data()));
+        objects.load(new ByteReader(piece.data()));
         if (piece.last() && piece.sealed()) {
             state.last = Math.max(state.last, piece.through());
             inTransit.remove(share);

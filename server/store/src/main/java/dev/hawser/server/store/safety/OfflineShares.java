@@ -1,12 +1,12 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.server.directory.OfflineDirectory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.shares.IdRanges;
+import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
@@ -159,7 +159,7 @@ public final class OfflineShares {
 
     /** The group that would have settled them has lost its attempts. */
     private static void liftDoubts(ShareObjects objects) {
-        Cursor<byte[]> doubts = objects.freeze().objects().scan(Doubt.KEYS);
+        ObjectTable.Walk doubts = objects.freeze().objects().scan(Doubt.KEYS);
         while (doubts.next()) {
             objects.apply(new Change.Delete(doubts.key()), objects.lastWrite());
         }

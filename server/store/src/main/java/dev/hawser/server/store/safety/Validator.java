@@ -109,7 +109,7 @@ public final class Validator {
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
                 }
-                if (deletesForgotten && (read instanceof KeyRange || share.objectAt(read.from()) == null)) {
+                if (deletesForgotten && (read instanceof KeyRange || share.sizeOf(read.from()) < 0)) {
                     return Obstacle.lasting(Denial.Reason.SNAPSHOT_TOO_OLD, part.share(), read.from());
                 }
             }

@@ -1,0 +1,428 @@
+package dev.hawser.server.shares;
+
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Prefetcher;
+import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.kernel.objects.Workspace;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A share's objects as one thread changes them. They are packed into {@link Page}s, and a tree has the pages' numbers by their bounds.
+ * A number stays with a page when that is copied.
+ *
+ * <p><b>An overwrite touches no tree and allocates nothing.</b> The {@link PageHints} lead to the page, and the record is replaced where it
+ * lies. The tree also has each page's newest time, for validating ranges. Those times lag until a range needs them.
+ *
+ * <p><b>Freezing takes constant time.</b> A counter rises at each freeze, and a page is stamped with it when it is written. A page whose
+ * stamp is not above the last freeze may be in a frozen table, so it is copied before it is changed. The same stamp tells whether the page
+ * is already listed as lagging.
+ *
+ * <p>A write has two steps: {@link #seek} goes to a key, and {@link #put} or {@link #remove} then acts there.
+ */
+public final class ObjectEditor implements Workspace {
+    /** Bringing so many pages' times into the tree takes a few milliseconds. */
+    private static final int MAX_LAGGING = 8192;
+
+    private final TreeEditor<Integer> tree;
+    private final PagesByNumber pages;
+
+    /** The objects that are too large for a page. */
+    private final TreeEditor<byte[]> apart;
+
+    /** A fork serves for a few writes, so it has no use for hints, or for the times in its tree. */
+    private final boolean isFork;
+
+    private final PageHints hints = new PageHints();
+    private final Numbers freeNumbers = new Numbers();
+    private final Numbers lagging = new Numbers();
+
+    private int size;
+    private long releasedBytes;
+    private long stamp;
+    private long frozenStamp;
+    private long caughtUpStamp;
+
+    // Where the last seek ended. An absent key has the index that it would take.
+    private byte[] page = Page.NONE;
+    private int index;
+    private int hash;
+    private int keyBytes;
+    private boolean isPresent;
+    private Key absentKey = Key.EMPTY;
+
+    /** The number of the page at whose end the last new key went, or 0. Keys that come in order fill their pages with little copying. */
+    private int appendedTo;
+
+    ObjectEditor() {
+        this(new TreeEditor<>(), new PagesByNumber(), new TreeEditor<>(), 0, 0, false);
+    }
+
+    private ObjectEditor(
+            TreeEditor<Integer> tree,
+            PagesByNumber pages,
+            TreeEditor<byte[]> apart,
+            int size,
+            long frozenStamp,
+            boolean isFork) {
+        this.tree = tree;
+        this.pages = pages;
+        this.apart = apart;
+        this.size = size;
+        this.frozenStamp = frozenStamp;
+        this.isFork = isFork;
+        stamp = frozenStamp + 1;
+    }
+
+    /** Returns its objects, to be read before the next change. */
+    public ObjectTable table() {
+        return new ObjectTable(tree, pages, apart, size);
+    }
+
+    ObjectTable freeze() {
+        frozenStamp = stamp++;
+        return new ObjectTable(tree.freeze(), pages.copy(), apart.freeze(), size);
+    }
+
+    /** Returns a copy in which writes can be tried out, in constant time. */
+    public ObjectEditor fork() {
+        frozenStamp = stamp++;
+        return new ObjectEditor(
+                tree.freeze().edit(), pages.copy(), apart.freeze().edit(), size, frozenStamp, true);
+    }
+
+    @Override
+    public byte @Nullable [] get(Key key) {
+        return seek(key) ? object() : null;
+    }
+
+    @Override
+    public @Nullable Key firstIn(KeyRange range) {
+        return table().firstIn(range);
+    }
+
+    @Override
+    public @Nullable Key lastIn(KeyRange range) {
+        return table().lastIn(range);
+    }
+
+    @Override
+    public void apply(Change change) {
+        seek(change.key());
+        apply(change, 0);
+    }
+
+    /** Returns the length of the key's object, or -1 if it is absent. */
+    public int sizeOf(Key key) {
+        seek(key);
+        return objectBytes();
+    }
+
+    boolean seek(Key key) {
+        return seek(key.bytes(), 0, key.length(), key.hashCode());
+    }
+
+    /** Goes to the key that is in a part of an array, and tells whether it is present. */
+    boolean seek(byte[] array, int from, int to, int keyHash) {
+        hash = keyHash;
+        keyBytes = to - from;
+        page = pages.get(hints.guess(keyHash));
+        index = Page.find(page, array, from, to, keyHash);
+        isPresent = index >= 0;
+        if (!isPresent) {
+            search(Key.wrap(to - from == array.length ? array : Arrays.copyOfRange(array, from, to)));
+        }
+        return isPresent;
+    }
+
+    PageHints hints() {
+        return hints;
+    }
+
+    byte[] page(int number) {
+        return pages.get(number);
+    }
+
+    void prefetchTree(Key key, Prefetcher prefetcher) {
+        prefetcher.add(tree, key);
+    }
+
+    private void search(Key key) {
+        page = table().pageFor(key);
+        index = Page.find(page, key.bytes(), 0, key.length(), hash);
+        isPresent = index >= 0;
+        if (!isPresent) {
+            index = Page.countBelow(page, key);
+            absentKey = key;
+        } else if (!isFork) {
+            // Its neighbours have mostly lost their hints for the same reason.
+            hints.fit(size);
+            for (int each = 0; each < Page.count(page); each++) {
+                hints.note(Page.hash(page, each), Page.number(page));
+            }
+        }
+    }
+
+    /** Returns the time of the sought key, or 0 if it is absent. */
+    long time() {
+        return isPresent ? Page.time(page, index) : 0;
+    }
+
+    /** Returns the length of the sought object, or -1 if it is absent. */
+    int objectBytes() {
+        if (!isPresent) {
+            return -1;
+        }
+        return Page.isApart(page, index)
+                ? object().length
+                : Page.objectEnd(page, index) - Page.objectStart(page, index);
+    }
+
+    private byte[] object() {
+        return ObjectTable.objectAt(page, index, apart);
+    }
+
+    /** Starts the workpiece on the sought object, without copying that. */
+    Workpiece lend(Workpiece workpiece) {
+        if (!isPresent) {
+            workpiece.setAbsent();
+        } else if (Page.isApart(page, index)) {
+            workpiece.set(object(), 0, objectBytes());
+        } else {
+            workpiece.set(page, Page.objectStart(page, index), Page.objectEnd(page, index));
+        }
+        return workpiece;
+    }
+
+    /** Makes a change to the sought key, and returns the length of its object afterwards, or -1. */
+    int apply(Change change, long time) {
+        boolean isWhole = change instanceof Change.Put || change instanceof Change.Delete;
+        byte[] object = change.applyTo(isPresent && !isWhole ? object() : null);
+        if (object == null) {
+            remove();
+            return -1;
+        }
+        put(time, object, 0, object.length);
+        return object.length;
+    }
+
+    /** Does the same for an encoded change, with the help of a workpiece. */
+    int apply(ChangeCursor change, long time, Workpiece object) {
+        if (isPresent && Page.isApart(page, index)) {
+            return apply(change.decode(), time);
+        }
+        if (isPresent && change.isPartial()) {
+            own();
+            if (lend(object).tryInPlace(change)) {
+                Page.setTime(page, index, Math.max(time, time()));
+                return object.length();
+            }
+        }
+        lend(object).apply(change);
+        if (!object.isPresent()) {
+            remove();
+            return -1;
+        }
+        put(time, object.array(), object.start(), object.start() + object.length());
+        return object.length();
+    }
+
+    /** Gives the sought key the object that is in a part of an array. */
+    void put(long time, byte[] object, int from, int to) {
+        // Adds that commute can be applied out of time order. The key then keeps the later time.
+        long latest = Math.max(time, time());
+        int length = Page.recordBytes(keyBytes, to - from);
+        int room = isPresent ? Page.room(page, index) : 0;
+        releaseIfApart();
+        if (length <= room && room <= length + length / 8 + Long.BYTES) {
+            own();
+        } else {
+            makeRoom(isPresent ? Page.key(page, index) : absentKey, length);
+        }
+        Page.setTime(page, index, latest);
+        Page.setObject(page, index, object, from, to);
+        if (to - from > Page.MAX_OBJECT_BYTES) {
+            apart.put(Page.key(page, index), Arrays.copyOfRange(object, from, to));
+        }
+    }
+
+    private void releaseIfApart() {
+        if (isPresent && Page.isApart(page, index)) {
+            releasedBytes += ShareObjects.heldBytes(keyBytes, objectBytes());
+            apart.remove(Page.key(page, index));
+        }
+    }
+
+    private void makeRoom(Key key, int length) {
+        int count = Page.count(page);
+        boolean isLast = !isPresent && index == count;
+        boolean isInOrder = isLast && count > 0 && appendedTo == Page.number(page);
+        int needed = Page.bytesFor(length);
+        if (needed <= Page.gapBytes(page) && !(isPresent && length < Page.room(page, index))) {
+            own();
+            if (isPresent) {
+                Page.remove(page, index);
+            }
+        } else {
+            int others = bytesOfOthers();
+            int spare = Page.fullBytes(page) - others - needed;
+            if (spare < 0 && others > 0) {
+                split(isInOrder || count == 1 ? index : count / 2, key);
+                search(key);
+                makeRoom(key, length);
+                return;
+            }
+            rebuild(others + needed + (isInOrder ? Math.min(spare, 3 * (others + needed)) : others / 8));
+        }
+        Page.insert(page, index, hash, length);
+        Page.setKey(page, index, key);
+        if (!isPresent) {
+            size++;
+            appendedTo = isLast ? Page.number(page) : 0;
+            if (!isFork && !isInOrder) {
+                hints.note(hash, Page.number(page));
+            }
+        }
+    }
+
+    /** Removes the sought key, if it is present. */
+    void remove() {
+        if (!isPresent) {
+            return;
+        }
+        size--;
+        releaseIfApart();
+        int others = bytesOfOthers();
+        if (others == 0) {
+            drop();
+        } else if (Page.isTooLargeFor(page, others)) {
+            rebuild(others + others / 8);
+        } else {
+            own();
+            Page.remove(page, index);
+        }
+    }
+
+    /** Returns the lowest key of the range that was written after the time, or null. It passes over the pages that are older. */
+    @Nullable
+    Key firstAfter(KeyRange range, long time) {
+        catchUp();
+        byte[] next = table().pageFor(range.from());
+        while (true) {
+            int end = Page.newest(next) > time ? Page.countBelow(next, range.to()) : 0;
+            for (int each = end == 0 ? 0 : Page.countBelow(next, range.from()); each < end; each++) {
+                if (Page.time(next, each) > time) {
+                    return Page.key(next, each);
+                }
+            }
+            Key above = Page.bound(next).successor();
+            Key bound = above.compareTo(range.to()) < 0 ? tree.firstAfter(new KeyRange(above, range.to()), time) : null;
+            if (bound == null) {
+                return null;
+            }
+            next = table().pageFor(bound);
+        }
+    }
+
+    private void catchUp() {
+        while (lagging.count > 0) {
+            byte[] late = pages.get(lagging.pop());
+            if (Page.number(late) != 0) {
+                tree.put(Page.bound(late), Page.newest(late), Page.number(late));
+            }
+        }
+        caughtUpStamp = stamp++;
+    }
+
+    private int bytesOfOthers() {
+        return Page.bytesOf(page, 0, index) + Page.bytesOf(page, isPresent ? index + 1 : index, Page.count(page));
+    }
+
+    /** Makes the sought page one that may be changed. */
+    private void own() {
+        if (Page.stamp(page) <= frozenStamp) {
+            page = install(page.clone(), page);
+        } else if (Page.stamp(page) <= caughtUpStamp) {
+            mark(page, Page.number(page), Page.stamp(page));
+        }
+    }
+
+    /** Replaces the sought page by one of this size, without the sought key and without lost room. */
+    private void rebuild(int bytes) {
+        byte[] rebuilt = Page.create(Page.bound(page), bytes);
+        Page.append(rebuilt, page, 0, index);
+        Page.append(rebuilt, page, isPresent ? index + 1 : index, Page.count(page));
+        page = install(rebuilt, page);
+    }
+
+    /** Cuts the sought page in two. One may be empty, if the key is about to go there. */
+    private void split(int cut, Key key) {
+        int count = Page.count(page);
+        install(part(Page.bound(page), 0, cut), page);
+        install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE);
+    }
+
+    private byte[] part(Key bound, int from, int to) {
+        int bytes = Page.bytesOf(page, from, to);
+        byte[] part = Page.create(bound, bytes + (to - from > 1 ? bytes / 16 : 0));
+        Page.append(part, page, from, to);
+        return part;
+    }
+
+    private byte[] install(byte[] fresh, byte[] replaced) {
+        releasedBytes += Page.stamp(replaced) <= frozenStamp ? replaced.length : 0;
+        int number = Page.number(replaced);
+        if (number == 0) {
+            number = freeNumbers.count > 0 ? freeNumbers.pop() : pages.nextNumber();
+            tree.put(Page.bound(fresh), number);
+        }
+        pages.set(number, fresh);
+        mark(fresh, number, Page.stamp(replaced));
+        return fresh;
+    }
+
+    private void mark(byte[] written, int number, long stampBefore) {
+        if (!isFork && stampBefore <= caughtUpStamp) {
+            if (lagging.count == MAX_LAGGING) {
+                catchUp();
+            }
+            lagging.push(number);
+        }
+        Page.mark(written, number, stamp);
+    }
+
+    private void drop() {
+        tree.remove(Page.bound(page));
+        releasedBytes += Page.stamp(page) <= frozenStamp ? page.length : 0;
+        pages.set(Page.number(page), Page.NONE);
+        freeNumbers.push(Page.number(page));
+        hints.fit(isFork ? 0 : size);
+        page = Page.NONE;
+    }
+
+    /** Returns the size of the pages that it has left to frozen tables so far. */
+    long releasedBytes() {
+        return releasedBytes;
+    }
+
+    /** A stack of pages' numbers. */
+    private static final class Numbers {
+        private int[] numbers = {};
+        int count;
+
+        void push(int number) {
+            if (count == numbers.length) {
+                numbers = Arrays.copyOf(numbers, 2 * count + 2);
+            }
+            numbers[count++] = number;
+        }
+
+        int pop() {
+            return numbers[--count];
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.hawser.server.shares;
+
+import dev.hawser.kernel.keys.Prefetcher;
+import dev.hawser.kernel.objects.ChangeCursor;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+/**
+ * Brings into the processor's cache what some coming look-ups in shares will need. It changes nothing, and can only save time.
+ *
+ * <p>A look-up in a large heap waits for memory several times in a row: for the share, the hint, the page's slots and the record. The waits
+ * of different look-ups can overlap, but only if their loads lie close together with no hard branch between them. So each kind of load has
+ * a short loop of its own. See {@code journal/one-log/store.md}.
+ */
+public final class SharePrefetcher {
+    /** Enough to keep the memory busy, and few enough that all which they bring stays in the nearer caches. */
+    static final int MAX_KEYS = 128;
+
+    private static final int CACHE_LINE_BYTES = 64;
+
+    private final IntFunction<ShareObjects> shareById;
+    private final Prefetcher trees = new Prefetcher();
+    private final int[] ids = new int[MAX_KEYS];
+    private final int[] hashes = new int[MAX_KEYS];
+    private final ShareObjects[] shares = new ShareObjects[MAX_KEYS];
+
+    /** Not an array of pages, since a store into one would wait for the page in order to check its type. */
+    private final Object[] pages = new Object[MAX_KEYS];
+
+    private final int[] numbers = new int[MAX_KEYS];
+    private final int[] starts = new int[MAX_KEYS];
+    private final int[] lengths = new int[MAX_KEYS];
+    private int count;
+
+    /** Java has no instruction to prefetch, and the compiler drops a load unless its result is kept. */
+    @SuppressWarnings("UnusedVariable")
+    private int loaded;
+
+    public SharePrefetcher(IntFunction<ShareObjects> shareById) {
+        this.shareById = shareById;
+    }
+
+    public boolean isFull() {
+        return count == MAX_KEYS;
+    }
+
+    /** Notes a coming look-up of a key with this hash, unless it is full. */
+    public void add(int share, int hash) {
+        if (!isFull()) {
+            ids[count] = share;
+            hashes[count++] = hash;
+        }
+    }
+
+    /** Loads what the look-ups will need if their keys are present, and forgets them. */
+    public void run() {
+        loadHinted();
+        clear();
+    }
+
+    /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
+    void run(ChangeCursor[] changes) {
+        loadHinted();
+        for (int i = 0; i < count; i++) {
+            if (starts[i] == 0 || changes[i].isDelete()) {
+                shares[i].prefetchTrees(changes[i].key(), starts[i] == 0, trees);
+            }
+        }
+        trees.run();
+        int unhinted = 0;
+        for (int i = 0; i < count; i++) {
+            if (starts[i] == 0) {
+                pages[unhinted++] = shares[i].editor().table().pageFor(changes[i].key());
+            }
+        }
+        loadWhole(unhinted);
+        clear();
+    }
+
+    private void loadHinted() {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            shares[i] = shareById.apply(ids[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += (int) shares[i].releasedBytes() + shares[i].editor().hints().load(hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            numbers[i] = shares[i].editor().hints().guess(hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            pages[i] = shares[i].editor().page(numbers[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            byte[] page = (byte[]) pages[i];
+            sum += load(page, 0, Page.slotsEnd(page));
+        }
+        for (int i = 0; i < count; i++) {
+            byte[] page = (byte[]) pages[i];
+            int index = Page.nextWithHash(page, 0, hashes[i]);
+            starts[i] = index < 0 ? 0 : Page.start(page, index);
+            lengths[i] = index < 0 ? 1 : Page.room(page, index);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += load((byte[]) pages[i], starts[i], lengths[i]);
+        }
+        loaded += sum;
+    }
+
+    /** A new key is compared with several others, and its page is then often copied. */
+    private void loadWhole(int pageCount) {
+        int sum = 0;
+        for (int i = 0; i < pageCount; i++) {
+            sum += ((byte[]) pages[i]).length;
+        }
+        for (int i = 0; i < pageCount; i++) {
+            byte[] page = (byte[]) pages[i];
+            for (int position = 0; position < page.length; position += CACHE_LINE_BYTES) {
+                sum += page[position];
+            }
+        }
+        loaded += sum;
+    }
+
+    private void clear() {
+        Arrays.fill(shares, 0, count, null);
+        Arrays.fill(pages, 0, count, null);
+        count = 0;
+    }
+
+    /** These loads cover a usual record. A loop over it would end in a branch that is hard to guess. */
+    private static int load(byte[] page, int start, int length) {
+        int quarter = length / 4;
+        return page[start]
+                + page[start + quarter]
+                + page[start + 2 * quarter]
+                + page[start + 3 * quarter]
+                + page[start + length - 1];
+    }
+}

@@ -1,0 +1,205 @@
+package dev.hawser.server.shares;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShareObjectsTest {
+    private final ShareObjects share = new ShareObjects();
+    private final ChangeQueue queue = new ChangeQueue(id -> share);
+
+    // What the share should hold, worked out with plain maps.
+    private final NavigableMap<Key, byte[]> objects = new TreeMap<>();
+    private final NavigableMap<Key, Long> times = new TreeMap<>();
+
+    private SplittableRandom random = new SplittableRandom(0);
+    private String prefix = "";
+    private int keyCount = 3000;
+    private long time = 100;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
+    void agreesWithPlainMapsWhileFrozenCopiesAndForksStayAsTheyWere(int seed) {
+        random = new SplittableRandom(seed);
+        prefix = "k".repeat(List.of(0, 130, 1000).get(seed % 3));
+        keyCount = List.of(12, 200, 3000).get((seed - 1) / 3);
+        List<Runnable> laterChecks = new ArrayList<>();
+        for (int round = 0; round < 150; round++) {
+            int deletePercent = round / 25 % 3 == 2 ? 90 : 15;
+            for (int left = random.nextInt(200); left > 0; left--) {
+                apply(randomChange(deletePercent), random.nextInt(10) > 0);
+            }
+            queue.flush();
+            for (int look = 0; look < 5; look++) {
+                checkLookUps();
+            }
+            if (random.nextInt(12) == 0) {
+                laterChecks.add(random.nextBoolean() ? freeze() : fork());
+            }
+        }
+        freeze().run();
+        laterChecks.forEach(Runnable::run);
+    }
+
+    @Test
+    void findsALateWriteInARangeAfterMorePagesHaveBeenWrittenThanItListsAsLagging() {
+        keyCount = 20_000;
+        for (int number = 0; number < keyCount; number++) {
+            apply(new Change.Put(key(number), Fields.of("a", new byte[1500])), true);
+        }
+        queue.flush();
+        for (int look = 0; look < 100; look++) {
+            checkLookUps();
+        }
+    }
+
+    @Test
+    void aPatchGivesTheSameBytesInPlaceAsAMergeEvenIfTheObjectHasPaddedLengths() {
+        for (byte[] padded : List.of(new byte[] {-127, 0, 'a', 1, 7}, new byte[] {1, 'a', -127, 0, 7})) {
+            apply(new Change.Put(key(1), padded), true);
+            apply(new Change.Patch(key(1), Fields.of("a", new byte[] {8})), true);
+            queue.flush();
+            assertThat(share.objectAt(key(1))).containsExactly(1, 'a', 1, 8);
+        }
+    }
+
+    @Test
+    void countsWhatAFrozenCopyAloneKeepsAlive() {
+        for (int number = 0; number < 1000; number++) {
+            apply(new Change.Put(key(number), Fields.of("a", new byte[number == 0 ? 100_000 : 100])), false);
+        }
+        share.freeze();
+        long before = share.releasedBytes();
+        for (int number = 0; number < 1000; number += 10) {
+            apply(new Change.Delete(key(number)), false);
+        }
+        assertThat(share.releasedBytes() - before).isBetween(200_000L, 300_000L);
+    }
+
+    private void apply(Change change, boolean isEncoded) {
+        Key key = change.key();
+        long at = change instanceof Change.Add ? time - random.nextInt(50) : ++time;
+        byte[] before = objects.remove(key);
+        byte[] after = change.applyTo(before);
+        if (after != null) {
+            objects.put(key, after);
+        }
+        if (before != null || after != null) {
+            times.put(key, before == null ? at : Math.max(at, times.getOrDefault(key, 0L)));
+        }
+        if (isEncoded) {
+            var out = new ByteWriter().writeByte(0);
+            change.write(out);
+            queue.add(1, at, out.array(), 1, out.size());
+        } else {
+            queue.flush();
+            assertThat(share.apply(change, at)).isEqualTo(before != null || after != null);
+        }
+    }
+
+    private void checkLookUps() {
+        Key key = key(random.nextInt(keyCount));
+        assertThat(share.objectAt(key)).isEqualTo(objects.get(key));
+        assertThat(share.lastWriteOf(key)).isEqualTo(times.getOrDefault(key, 0L));
+        assertThat(share.objects().size()).isEqualTo(objects.size());
+
+        int from = random.nextInt(keyCount);
+        var range = new KeyRange(key(from), key(from + 1 + random.nextInt(random.nextBoolean() ? 5 : keyCount)));
+        var inRange = objects.subMap(range.from(), true, range.to(), false);
+        assertThat(share.objects().firstIn(range)).isEqualTo(inRange.ceilingKey(range.from()));
+        assertThat(share.objects().lastIn(range)).isEqualTo(inRange.floorKey(range.to()));
+
+        long snapshot = Math.max(0, time - random.nextInt(random.nextBoolean() ? 10 : keyCount));
+        List<Key> later = times.subMap(range.from(), range.to()).entrySet().stream()
+                .filter(write -> write.getValue() > snapshot)
+                .map(Map.Entry::getKey)
+                .toList();
+        Key found = share.writtenAfter(range, snapshot);
+        assertThat(found == null ? later.isEmpty() : later.contains(found))
+                .as("%s was written after %s", found, snapshot)
+                .isTrue();
+    }
+
+    /** Returns a check that a copy which is frozen now is still the same, also once it has gone through its chunks. */
+    private Runnable freeze() {
+        ShareCopy copy = share.freeze();
+        var expected = new TreeMap<>(objects);
+        var expectedTimes = new TreeMap<>(times);
+        long heldBytes = share.heldBytes();
+        return () -> {
+            checkHolds(copy.objects(), expected);
+            var loaded = new ShareObjects();
+            copy.chunks(5000).forEachRemaining(chunk -> loaded.load(new ByteReader(chunk)));
+            checkHolds(loaded.objects(), expected);
+            expectedTimes.forEach(
+                    (key, at) -> assertThat(loaded.lastWriteOf(key)).isEqualTo(at));
+            assertThat(loaded.heldBytes()).isEqualTo(heldBytes);
+        };
+    }
+
+    private Runnable fork() {
+        ObjectEditor fork = share.copyOfObjects();
+        var expected = new TreeMap<>(objects);
+        for (int left = 100; left > 0; left--) {
+            Change change = randomChange(30);
+            fork.apply(change);
+            expected.compute(change.key(), (key, before) -> change.applyTo(before));
+        }
+        return () -> checkHolds(fork.table(), expected);
+    }
+
+    private static void checkHolds(ObjectTable table, NavigableMap<Key, byte[]> expected) {
+        ObjectTable.Walk walk = table.scan(KeyRange.ALL);
+        expected.forEach((key, object) -> {
+            assertThat(walk.next()).isTrue();
+            assertThat(walk.key()).isEqualTo(key);
+            assertThat(walk.value()).isEqualTo(object);
+        });
+        assertThat(walk.next()).isFalse();
+    }
+
+    private Change randomChange(int deletePercent) {
+        Key key = key(random.nextInt(keyCount));
+        if (random.nextInt(100) < deletePercent) {
+            return new Change.Delete(key);
+        }
+        return switch (random.nextInt(8)) {
+            case 0 -> new Change.Add(key, random.nextInt());
+            case 1, 2 -> new Change.Put(key, Fields.merge(Fields.NONE, randomPatch()));
+            default -> new Change.Patch(key, randomPatch());
+        };
+    }
+
+    /** Most values have one length, so that many patches fit in place, and some only in part. */
+    private byte[] randomPatch() {
+        var out = new ByteWriter();
+        for (String name : List.of("a", "b", "c")) {
+            int kind = random.nextInt(20);
+            byte[] value =
+                    new byte[kind == 0 ? random.nextInt(4000) : kind < 3 ? 200 : kind < 8 ? random.nextInt(4) : 8];
+            random.nextBytes(value);
+            if (random.nextBoolean()) {
+                out.writeString(name).writeBytes(value);
+            }
+        }
+        return out.toArray();
+    }
+
+    private Key key(int number) {
+        return Key.of(prefix).plusLong(number);
+    }
+}
