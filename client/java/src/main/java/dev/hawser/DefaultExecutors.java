@@ -12,19 +12,12 @@ import java.util.concurrent.ForkJoinWorkerThread;
  */
 final class DefaultExecutors {
     /** Runs the bodies of asynchronous transactions, and completes futures. */
-    static final Executor WORK = new ForkJoinPool(
-            Math.max(2, Runtime.getRuntime().availableProcessors()), DefaultExecutors::newWorker, null, false);
+    static final Executor WORK = new WorkerPool(Math.max(2, Runtime.getRuntime().availableProcessors()));
 
     /** Has a thread for each watcher that is in a call. A watcher has one call at a time, which bounds their number. */
     static final Executor WATCHERS = Executors.newCachedThreadPool(DefaultExecutors::newWatcherThread);
 
     private DefaultExecutors() {}
-
-    private static ForkJoinWorkerThread newWorker(ForkJoinPool pool) {
-        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-        thread.setName("hawser-worker");
-        return thread;
-    }
 
     private static Thread newWatcherThread(Runnable task) {
         var thread = new Thread(task, "hawser-watcher");

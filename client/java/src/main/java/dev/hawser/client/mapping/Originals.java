@@ -222,6 +222,7 @@ final class Originals {
         if (!original.hides()) {
             return;
         }
+        ReadRecords.of(type.family()).onHiddenParts();
         family.firstHiding = Objects.requireNonNullElse(family.firstHiding, original);
         if (identity == null) {
             family.firstHidingWithoutIdentity = Objects.requireNonNullElse(family.firstHidingWithoutIdentity, original);

@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Remembers which records the library has read, and for each the stored fields if some are hidden from it. A record has no
  * room for those itself, and may be put anywhere at any later time, so they are kept here for as long as it lives. Any thread may use this.
  *
- * <p>A record with nothing hidden is remembered too. It is known to be a copy of no other, where an equal one that the application built is not.
+ * <p>There is one for each {@linkplain RecordCodec#family family}. Once the process has met hidden parts in a family, its records with nothing
+ * hidden are remembered too: they are known to be copies of no other, where equal ones that the application built are not. Until then they
+ * count as built, which can refuse none of them, and spares each a weak reference that costs twice as much as all else in a read.
  */
 final class ReadRecords {
     /** A copy of less costs no more than the search for an equal one. */
@@ -28,8 +30,21 @@ final class ReadRecords {
     /** Lets equal reads share one copy of large fields. */
     private static final Map<Copy, WeakReference<Copy>> COPIES = new WeakHashMap<>();
 
-    /** Spares all look-ups that cannot succeed while programs of only one version run. It changes no answer. */
-    private static final AtomicBoolean ANY_HIDES = new AtomicBoolean();
+    private static final AtomicInteger HIDING_FAMILIES = new AtomicInteger();
+
+    private static final ClassValue<ReadRecords> BY_CLASS = new ClassValue<>() {
+        @Override
+        protected ReadRecords computeValue(Class<?> type) {
+            Class<?> family = RecordCodec.familyOf(type);
+            return family.equals(type) ? new ReadRecords() : get(family);
+        }
+    };
+
+    private volatile boolean remembersAny;
+    private volatile boolean remembersAll;
+
+    /** Is set last, so that whoever sees it also sees the higher count, and whoever sees that count remembers all. */
+    private volatile boolean isCounted;
 
     /**
      * What a record was read from.
@@ -57,31 +72,60 @@ final class ReadRecords {
 
     private ReadRecords() {}
 
-    static void remember(Object record, Origin origin) {
+    /** Returns that of the type's family. */
+    static ReadRecords of(Class<?> type) {
+        return BY_CLASS.get(type);
+    }
+
+    /** Returns in how many families the process has met hidden parts. */
+    static int hidingFamilies() {
+        return HIDING_FAMILIES.get();
+    }
+
+    void onHiddenParts() {
+        if (isCounted) {
+            return;
+        }
+        synchronized (this) {
+            if (!isCounted) {
+                remembersAll = true;
+                HIDING_FAMILIES.incrementAndGet();
+                isCounted = true;
+            }
+        }
+    }
+
+    boolean hasMetHiddenParts() {
+        return remembersAll;
+    }
+
+    void remember(Object record, Origin origin) {
+        if (!remembersAny) {
+            remembersAny = true;
+        }
         ORIGINS.put(record, origin, origin.hides());
     }
 
     /** Notes that a record was read from fields of which a part is hidden from it. */
-    static void rememberHiding(Object record, Slice fields) {
-        if (!anyHides()) {
-            ANY_HIDES.set(true);
-        }
+    void rememberHiding(Object record, Slice fields) {
         remember(record, new Origin(copyOf(fields), Set.of()));
     }
 
-    /** Returns what this very instance was read from, or null if the application built it. */
+    /** Returns what this very instance was read from, or null if it counts as built. */
+    @Nullable
+    Origin find(Object record) {
+        return remembersAny ? ORIGINS.get(record) : null;
+    }
+
+    /** Does the same for a record of any family. */
     static @Nullable Origin originOf(Object record) {
-        return ORIGINS.get(record);
+        return of(record.getClass()).find(record);
     }
 
     /** Returns whether this very instance was read, and something is hidden from it at any depth. */
     static boolean hides(Object record) {
-        Origin origin = anyHides() ? originOf(record) : null;
+        Origin origin = hidingFamilies() > 0 ? originOf(record) : null;
         return origin != null && origin.hides();
-    }
-
-    static boolean anyHides() {
-        return ANY_HIDES.get();
     }
 
     private static Copy copyOf(Slice fields) {

@@ -47,6 +47,12 @@ final class ReadValues {
                 && shape.properties().stream().allMatch(property -> same(property.in(left), property.in(right)));
     }
 
+    /** Tells whether a decoded value is a record of which each read makes a new instance. */
+    static boolean isRecordOfItsOwn(Object value) {
+        return !(value instanceof Enum)
+                && SHAPES.get(value.getClass()).filter(shape -> !shape.isSingleton()).isPresent();
+    }
+
     /** Only an element that {@code equals} does not find is searched for. */
     private static boolean hasAll(Collection<?> elements, Collection<?> sought) {
         Map<@Nullable Object, @Nullable Object> byEquals = new HashMap<>();

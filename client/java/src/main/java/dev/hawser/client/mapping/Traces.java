@@ -77,7 +77,7 @@ final class Traces {
                 || value instanceof Ref
                 || value instanceof Collection
                 || value instanceof Map
-                || ReadRecords.originOf(value) != null;
+                || ReadValues.isRecordOfItsOwn(value);
     }
 
     private static @Nullable Object contentOf(@Nullable Object field) {
