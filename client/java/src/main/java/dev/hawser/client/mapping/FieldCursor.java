@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** Finds fields in an object in one pass, when asked for them in stored order. Every read and put makes several, so it copies nothing. */
 final class FieldCursor {
     private static final int NO_NAME = -1;
-    private static final int USUAL_PATCH_BYTES = 256;
 
     private final byte[] array;
-    private final ByteReader fields;
+    private final int end;
     private final Set<String> dropped;
 
-    /** Where the next field's name starts. It ends at the reader's position. */
+    private int position;
+
+    /** Where the next field's name starts. It ends at the position. */
     private int nameStart;
 
     private boolean passedAny;
@@ -31,7 +32,8 @@ final class FieldCursor {
     FieldCursor(Slice fields, Set<String> dropped) {
         this.dropped = dropped;
         this.array = fields.array();
-        this.fields = fields.reader();
+        position = fields.offset();
+        end = position + fields.length();
         readName();
     }
 
@@ -41,7 +43,7 @@ final class FieldCursor {
         if (!reaches(name, 0, name.length)) {
             return null;
         }
-        Slice value = fields.readSlice();
+        Slice value = readValue();
         readName();
         return value;
     }
@@ -58,7 +60,7 @@ final class FieldCursor {
     /** Copies the fields that come before a name to the output, or all that are left if it is null. */
     void copyUntil(byte @Nullable [] name, ByteWriter out) {
         for (; nameStart != NO_NAME && (name == null || compareName(name, 0, name.length) < 0); readName()) {
-            out.writeBytes(array, nameStart, fields.position()).writeSlice(fields.readSlice());
+            out.writeBytes(array, nameStart, position).writeSlice(readValue());
         }
     }
 
@@ -67,9 +69,14 @@ final class FieldCursor {
         return passedAny || nameStart != NO_NAME;
     }
 
-    /** Returns the patch that makes one object of another. */
-    static byte[] difference(byte[] before, byte[] after) {
-        ByteWriter patch = new ByteWriter(Math.min(after.length, USUAL_PATCH_BYTES));
+    /** Returns the patch that makes one object of another, or null as soon as that is seen to take at least so many bytes. */
+    static byte @Nullable [] difference(byte[] before, byte[] after, int tooManyBytes) {
+        if (tooManyBytes <= 0) {
+            return null;
+        }
+        ByteWriter patch = ByteWriter.after(Fields.NONE);
+        // Neighbouring fields that differ are copied together, and not at all if they are too many.
+        int differsFrom = 0;
         FieldCursor old = new FieldCursor(Slice.of(before));
         for (ByteReader fresh = new ByteReader(after); fresh.hasMore(); ) {
             int start = fresh.position();
@@ -77,17 +84,21 @@ final class FieldCursor {
             int nameEnd = fresh.position();
             int valueStart = fresh.skipBytes();
             while (old.nameStart != NO_NAME && old.compareName(after, nameStart, nameEnd) < 0) {
-                old.remove(patch);
+                old.remove(patch.writeRaw(after, differsFrom, start - differsFrom));
+                differsFrom = start;
             }
-            if (!old.reaches(after, nameStart, nameEnd)
-                    || !old.skipValueAndMatch(after, valueStart, fresh.position())) {
-                patch.writeRaw(after, start, fresh.position() - start);
+            if (old.reaches(after, nameStart, nameEnd) && old.skipValueAndMatch(after, valueStart, fresh.position())) {
+                patch.writeRaw(after, differsFrom, start - differsFrom);
+                differsFrom = fresh.position();
+            } else if (patch.size() + fresh.position() - differsFrom >= tooManyBytes) {
+                return null;
             }
         }
+        patch.writeRaw(after, differsFrom, after.length - differsFrom);
         while (old.nameStart != NO_NAME) {
             old.remove(patch);
         }
-        return patch.toArray();
+        return patch.size() >= tooManyBytes ? null : patch.toArray();
     }
 
     /** Passes over the fields with lower names than the one in a part of an array, and tells whether that one is next. */
@@ -104,38 +115,62 @@ final class FieldCursor {
     }
 
     private int compareName(byte[] name, int from, int to) {
-        return Arrays.compareUnsigned(array, nameStart, fields.position(), name, from, to);
+        // Names are too short for the library's comparison to repay its setting up.
+        for (int i = 0; i < Math.min(position - nameStart, to - from); i++) {
+            if (array[nameStart + i] != name[from + i]) {
+                return Byte.compareUnsigned(array[nameStart + i], name[from + i]);
+            }
+        }
+        return (position - nameStart) - (to - from);
+    }
+
+    private Slice readValue() {
+        int start = skipBytes();
+        return new Slice(array, start, position - start);
+    }
+
+    /** Passes over bytes that follow their length, and returns where they start. */
+    private int skipBytes() {
+        int start = position + 1;
+        if (position < end && array[position] >= 0 && start + array[position] <= end) {
+            position = start + array[position];
+            return start;
+        }
+        var in = new ByteReader(array, position, end - position);
+        start = in.skipBytes();
+        position = in.position();
+        return start;
     }
 
     private void remove(ByteWriter patch) {
-        patch.writeBytes(array, nameStart, fields.position()).writeBytes(Fields.NONE);
+        patch.writeBytes(array, nameStart, position).writeBytes(Fields.NONE);
         skipValue();
     }
 
     private boolean skipValueAndMatch(byte[] value, int from, int to) {
-        int start = fields.skipBytes();
-        boolean matches = Arrays.equals(array, start, fields.position(), value, from, to);
+        int start = skipBytes();
+        boolean matches = Arrays.equals(array, start, position, value, from, to);
         readName();
         return matches;
     }
 
     private void skipValue() {
-        fields.skipBytes();
+        skipBytes();
         readName();
     }
 
     private void readName() {
-        while (fields.hasMore()) {
-            nameStart = fields.skipBytes();
+        while (position < end) {
+            nameStart = skipBytes();
             if (dropped.isEmpty() || !isDropped()) {
                 return;
             }
-            fields.skipBytes();
+            skipBytes();
         }
         nameStart = NO_NAME;
     }
 
     private boolean isDropped() {
-        return dropped.contains(Values.text(new Slice(array, nameStart, fields.position() - nameStart)));
+        return dropped.contains(Values.text(new Slice(array, nameStart, position - nameStart)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.client.values.Tag;
 import dev.hawser.kernel.bytes.Slice;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,7 @@ interface FieldsCodec extends Codec {
 
     @Override
     default byte[] encode(Object value, Encoding encoding) {
-        RecordCodec record = recordFor(value);
-        return record.encodeFields(
-                value, encoding, Tag.RECORD.start(16 * record.components().size()));
+        return recordFor(value).encodeFields(value, encoding, Tag.RECORD.with(Fields.NONE));
     }
 
     @Override

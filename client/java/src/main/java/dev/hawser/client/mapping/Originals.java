@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.IdentityHashMap;
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * values may have reached the application by another way.
  */
 final class Originals {
-    private final Map<Class<?>, Family> families = new HashMap<>(2);
+    private final Map<Class<?>, Family> families = new IdentityHashMap<>(2);
 
     /** Objects that hide nothing. They matter only as rivals of one that does, so they are not looked into before such a one is met. */
     private final List<Runnable> deferred = new ArrayList<>(0);
@@ -86,11 +87,12 @@ final class Originals {
     /** What the run has done with the records of one type, or with all the choices of a sealed one. */
     private static final class Family {
         /** For each identity, the originals that differ in their hidden parts. Two are enough to know that there are several. */
-        final Map<ByteBuffer, List<Original>> byIdentity = new HashMap<>();
+        Map<ByteBuffer, List<Original>> byIdentity = Map.of();
 
-        /** For each identity, the hidden parts that a built record was written with. Null stands for no identity. */
-        final Map<@Nullable ByteBuffer, ByteBuffer> written = new HashMap<>(2);
+        /** For each identity, the hidden parts that a built record was written with. */
+        Map<ByteBuffer, ByteBuffer> written = Map.of();
 
+        boolean hasWrittenWithoutIdentity;
         boolean hasBuiltRecord;
 
         @Nullable
@@ -98,6 +100,11 @@ final class Originals {
 
         @Nullable
         Original firstHidingWithoutIdentity;
+
+        Map<ByteBuffer, ByteBuffer> writtenToAddTo() {
+            written = written.isEmpty() ? new HashMap<>(2) : written;
+            return written;
+        }
     }
 
     static Originals of(ShareWriter share) {
@@ -181,12 +188,16 @@ final class Originals {
                     throw original.refusal(type, "Records that differ in those have the same identity.");
                 }
                 original.read();
-                family.written.putIfAbsent(identity, original.hidden());
+                family.writtenToAddTo().putIfAbsent(identity, original.hidden());
                 return original.fields();
             }
         }
         type.requireNoTrace(built, identity);
-        family.written.put(identity, RecordCodec.NOTHING_HIDDEN);
+        if (identity == null) {
+            family.hasWrittenWithoutIdentity = true;
+        } else {
+            family.writtenToAddTo().put(identity, RecordCodec.NOTHING_HIDDEN);
+        }
         return null;
     }
 
@@ -213,6 +224,7 @@ final class Originals {
         Family family = familyOf(type);
         ByteBuffer identity = type.identityIn(original.fields());
         if (identity != null) {
+            family.byIdentity = family.byIdentity.isEmpty() ? new HashMap<>() : family.byIdentity;
             List<Original> namesakes = family.byIdentity.computeIfAbsent(identity, any -> new ArrayList<>(1));
             if (namesakes.size() < 2
                     && namesakes.stream().noneMatch(other -> other.hidden().equals(original.hidden()))) {
@@ -227,12 +239,9 @@ final class Originals {
         if (identity == null) {
             family.firstHidingWithoutIdentity = Objects.requireNonNullElse(family.firstHidingWithoutIdentity, original);
         }
-        boolean mayBeCopied = identity == null
+        boolean mayBeCopied = family.hasWrittenWithoutIdentity || (identity == null
                 ? !family.written.isEmpty()
-                : family.written.containsKey(null)
-                        || !family.written
-                                .getOrDefault(identity, original.hidden())
-                                .equals(original.hidden());
+                : !family.written.getOrDefault(identity, original.hidden()).equals(original.hidden()));
         if (removed && mayBeCopied) {
             throw original.refusal(type, "This transaction wrote the one before it removed the other.");
         }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys and ranges that have been read in one share. Ranges that touch are joined. */
 final class ReadSet {
-    private final Set<Key> keys = new LinkedHashSet<>();
-    private final NavigableMap<Key, KeyRange> rangesByStart = new TreeMap<>();
+    private final KeyTable keys = new KeyTable();
+    private @Nullable NavigableMap<Key, KeyRange> rangesByStart;
 
     void add(Span span) {
         if (span instanceof KeyRange range) {
@@ -27,22 +27,30 @@ final class ReadSet {
     }
 
     boolean contains(Key key) {
-        return keys.contains(key) || inRange(key);
+        return keys.find(key) >= 0 || inRange(key);
     }
 
     List<Span> spans() {
-        List<Span> spans = new ArrayList<>(keys);
-        spans.addAll(rangesByStart.values());
+        List<Span> spans = new ArrayList<>(keys.size());
+        for (int i = 0; i < keys.size(); i++) {
+            spans.add(keys.get(i));
+        }
+        if (rangesByStart != null) {
+            spans.addAll(rangesByStart.values());
+        }
         return spans;
     }
 
     /** Returns a key that has been read and differs between the two, or null if there is none. */
     @Nullable
     Key firstChanged(Contents before, Contents after) {
-        for (Key key : keys) {
-            if (!before.isSameIn(after, key)) {
-                return key;
+        for (int i = 0; i < keys.size(); i++) {
+            if (!before.isSameIn(after, keys.get(i))) {
+                return keys.get(i);
             }
+        }
+        if (rangesByStart == null) {
+            return null;
         }
         List<Key> changed = new ArrayList<>(1);
         for (KeyRange range : rangesByStart.values()) {
@@ -55,11 +63,12 @@ final class ReadSet {
     }
 
     private boolean inRange(Key key) {
-        Map.Entry<Key, KeyRange> below = rangesByStart.floorEntry(key);
+        Map.Entry<Key, KeyRange> below = rangesByStart == null ? null : rangesByStart.floorEntry(key);
         return below != null && below.getValue().contains(key);
     }
 
     private void addRange(KeyRange range) {
+        rangesByStart = rangesByStart == null ? new TreeMap<>() : rangesByStart;
         Key from = range.from();
         Key to = range.to();
         for (var other = rangesByStart.floorEntry(to);

@@ -25,13 +25,16 @@ public final class ShareWriter implements ShareReader {
     private final Consumer<Key> onDoubt;
     private final RunScope run;
     private final ReadSet reads;
-    private final List<Guard> guards = new ArrayList<>(0);
-    private final Map<Key, Predicate<byte[]>> conditions = new HashMap<>(0);
-    private final List<Write> writes = new ArrayList<>();
-    private final Map<Key, List<Write>> writesByKey = new HashMap<>();
+    private List<Guard> guards = List.of();
+    private Map<Key, Predicate<byte[]>> conditions = Map.of();
+    private final List<Write> writes = new ArrayList<>(4);
+    private final KeyTable writtenKeys = new KeyTable();
+
+    /** For each of the written keys, the writes that name it. */
+    private final List<List<Write>> writesByKey = new ArrayList<>(4);
 
     /** Indexes into {@link #writes}: appends that the transaction took out again, and the deletes that did it. */
-    private final BitSet cancelled = new BitSet(0);
+    private @Nullable BitSet cancelled;
 
     /** Whether some write is to a queue or list, and so changes keys that it does not name. */
     private boolean writesUnnamedKeys;
@@ -92,7 +95,7 @@ public final class ShareWriter implements ShareReader {
 
     /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
     public byte @Nullable [] peek(Key key) {
-        return writesUnnamedKeys || writesByKey.containsKey(key) ? previewed().get(key) : inBase(key);
+        return writesUnnamedKeys || hasWritten(key) ? previewed().get(key) : inBase(key);
     }
 
     public RunScope run() {
@@ -105,17 +108,24 @@ public final class ShareWriter implements ShareReader {
 
     /** Returns the writes so far that name the key. */
     public List<Write> writesTo(Key key) {
-        return writesByKey.getOrDefault(key, List.of());
+        int number = writtenKeys.find(key);
+        return number < 0 ? List.of() : writesByKey.get(number);
+    }
+
+    private boolean hasWritten(Key key) {
+        return writtenKeys.find(key) >= 0;
     }
 
     /** Adds a guard, which the leader checks against the state before all of this transaction's writes. */
     public void guard(Guard guard) {
+        guards = guards.isEmpty() ? new ArrayList<>() : guards;
         guards.add(guard);
     }
 
     /** Adds a guard that stands for a condition on the object as the program reads it. Should the leader deny it, the condition decides. */
     public void guard(Guard guard, Predicate<byte[]> condition) {
         guard(guard);
+        conditions = conditions.isEmpty() ? new HashMap<>() : conditions;
         conditions.put(guard.key(), condition);
     }
 
@@ -150,7 +160,7 @@ public final class ShareWriter implements ShareReader {
 
     /** Tells whether a condition on the key is left to the leader, which sees the object as it is before this run's writes. */
     public boolean leavesGuardToLeader(Key key) {
-        return !otherForms.equals(OtherForms.READ_INSTEAD) && !writesByKey.containsKey(key) && !hasRead(key);
+        return !otherForms.equals(OtherForms.READ_INSTEAD) && !hasWritten(key) && !hasRead(key);
     }
 
     /** Returns the object that the leader most likely has, without counting it as read. */
@@ -163,11 +173,16 @@ public final class ShareWriter implements ShareReader {
         // An append has no key until it commits, so a delete of the key that it is previewed under would miss it.
         Integer append = write instanceof Change.Delete && preview != null ? preview.appendAt(write.key()) : null;
         if (append != null) {
+            cancelled = cancelled == null ? new BitSet() : cancelled;
             cancelled.set(append);
             cancelled.set(writes.size());
         }
         writes.add(write);
-        writesByKey.computeIfAbsent(write.key(), key -> new ArrayList<>(1)).add(write);
+        int number = writtenKeys.add(write.key());
+        if (number == writesByKey.size()) {
+            writesByKey.add(new ArrayList<>(1));
+        }
+        writesByKey.get(number).add(write);
         writesUnnamedKeys |= write.changesAnOrder();
     }
 
@@ -207,7 +222,7 @@ public final class ShareWriter implements ShareReader {
     /** Returns this share's part of the attempt, given the share's number. Nothing may be added afterwards. */
     public Part toPart(int share) {
         List<Write> kept = writes;
-        if (!cancelled.isEmpty()) {
+        if (cancelled != null) {
             kept = new ArrayList<>();
             for (int i = cancelled.nextClearBit(0); i < writes.size(); i = cancelled.nextClearBit(i + 1)) {
                 kept.add(writes.get(i));
@@ -218,7 +233,7 @@ public final class ShareWriter implements ShareReader {
 
     private byte @Nullable [] inBase(Key key) {
         for (Found found : lately) {
-            if (found != null && found.key.equals(key)) {
+            if (found != null && found.key.hashCode() == key.hashCode() && found.key.equals(key)) {
                 return found.object;
             }
         }

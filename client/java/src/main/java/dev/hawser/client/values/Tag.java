@@ -46,7 +46,10 @@ public enum Tag {
 
     /** Returns the value that has this tag and payload. */
     public byte[] with(byte[] payload) {
-        return start(payload.length).writeRaw(payload).toArray();
+        byte[] value = new byte[1 + payload.length];
+        value[0] = (byte) ordinal();
+        System.arraycopy(payload, 0, value, 1, payload.length);
+        return value;
     }
 
     /** Returns what follows the tag, which must be this one. */

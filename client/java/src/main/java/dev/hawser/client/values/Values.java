@@ -42,7 +42,16 @@ public final class Values {
     }
 
     public static byte[] ofLong(long value) {
-        return Tag.INTEGER.start(MAX_VARINT_BYTES).writeSigned(value).toArray();
+        return Tag.INTEGER.start(varintBytes((value << 1) ^ (value >> 63))).writeSigned(value).toArray();
+    }
+
+    /** Returns the size of some bytes together with the length that goes before them. */
+    public static int bytesWithLength(byte[] part) {
+        return varintBytes(part.length) + part.length;
+    }
+
+    private static int varintBytes(long value) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
     }
 
     public static long toLong(Slice value) {
@@ -154,7 +163,7 @@ public final class Values {
     public static byte[] ofParts(Tag tag, Collection<byte[]> parts) {
         int capacity = 0;
         for (byte[] part : parts) {
-            capacity += 1 + part.length;
+            capacity += bytesWithLength(part);
         }
         ByteWriter out = tag.start(capacity);
         parts.forEach(out::writeBytes);
