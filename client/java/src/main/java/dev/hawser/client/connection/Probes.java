@@ -77,6 +77,10 @@ public final class Probes {
      * which a whole queue would wait out at the next.
      */
     public long roundTripMicros() {
-        return Arrays.stream(roundTripsMicros).limit(answered).min().orElse(0);
+        long least = answered == 0 ? 0 : roundTripsMicros[0];
+        for (int i = 1; i < Math.min(answered, roundTripsMicros.length); i++) {
+            least = Math.min(least, roundTripsMicros[i]);
+        }
+        return least;
     }
 }

@@ -1,5 +1,8 @@
 package dev.hawser.client.threads;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import dev.hawser.kernel.runtime.Loop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,12 +16,21 @@ public final class Inbox {
     /** Lets sockets, timers and the loop's other clients have their turn. */
     private static final int TASKS_PER_PASS = 512;
 
+    /** What so many tasks need fits in the nearest cache. */
+    private static final int TASKS_PER_BATCH = 16;
+
     private final Loop loop;
     private final Runnable afterTasks;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean drainPosted = new AtomicBoolean();
     private final Runnable drain = this::drain;
-    private volatile boolean closed;
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    /** The tasks that the loop has taken and has yet to run. Each is first among the objects that it needs. */
+    private final Queue<Object[]> taken = new ArrayDeque<>();
+
+    // These are guarded by this object's lock.
+    private final Queue<Object[]> posted = new ArrayDeque<>();
+    private boolean drainPosted;
+    private boolean closed;
 
     public Inbox(Loop loop, Runnable afterTasks) {
         this.loop = loop;
@@ -27,51 +39,81 @@ public final class Inbox {
 
     /** Returns true if the task will run, and false if the client has been closed. */
     public boolean post(Runnable task) {
-        tasks.add(task);
-        if (closed) {
-            return !tasks.remove(task);
+        return postWithObjects(task);
+    }
+
+    /** Does the same for a task that is followed by the objects that it will read, which the loop then prefetches. */
+    public boolean postWithObjects(Object... taskAndObjects) {
+        synchronized (this) {
+            if (closed) {
+                return false;
+            }
+            posted.add(taskAndObjects);
+            if (drainPosted) {
+                return true;
+            }
+            drainPosted = true;
         }
-        postDrain();
+        loop.execute(drain);
         return true;
     }
 
     /** Takes no more tasks, and runs those that it has taken. Called on the loop. */
     public void close() {
-        closed = true;
-        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            task.run();
+        synchronized (this) {
+            closed = true;
         }
+        do {
+            runTaken();
+        } while (take() > 0);
     }
 
     /** Does the same for a client that has failed, in which any task may fail too. */
     public void closeAfterFailure() {
-        while (!closed || !tasks.isEmpty()) {
+        while (true) {
             try {
                 close();
+                return;
             } catch (RuntimeException | AssertionError alsoFailed) {
                 // Whoever waits for that task is told of the first failure.
             }
         }
     }
 
-    private void postDrain() {
-        if (!drainPosted.get() && drainPosted.compareAndSet(false, true)) {
-            loop.execute(drain);
-        }
-    }
-
     private void drain() {
         try {
-            Runnable task;
-            for (int count = 0; count < TASKS_PER_PASS && (task = tasks.poll()) != null; count++) {
-                task.run();
+            for (int count = 0; count < TASKS_PER_PASS && take() > 0; runTaken()) {
+                count += taken.size();
             }
             afterTasks.run();
         } finally {
-            drainPosted.set(false);
-            if (!tasks.isEmpty()) {
-                postDrain();
+            if (hasMoreToDrain()) {
+                loop.execute(drain);
             }
+        }
+    }
+
+    private synchronized boolean hasMoreToDrain() {
+        drainPosted = !posted.isEmpty();
+        return drainPosted;
+    }
+
+    /** Takes a batch of tasks, and returns how many. */
+    private int take() {
+        List<Object[]> batch = new ArrayList<>(TASKS_PER_BATCH);
+        synchronized (this) {
+            while (batch.size() < TASKS_PER_BATCH && !posted.isEmpty()) {
+                batch.add(posted.remove());
+            }
+        }
+        batch.forEach(taken::add);
+        prefetcher.load(batch);
+        return batch.size();
+    }
+
+    private void runTaken() {
+        while (!taken.isEmpty()) {
+            ((Runnable) taken.remove()[0]).run();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
@@ -22,6 +23,11 @@ final class Acknowledgements {
     /** A range that has not grown during so many deliveries has reached the groups in use, and is named no longer. */
     private static final int DELIVERIES_WORTH_REPEATING = 1_024;
 
+    /** With so many calls in progress, each acknowledgement says nearly what the last did. Only about one call in eight then carries any. */
+    private static final int BUSY_CALLS = 256;
+
+    private static final Acknowledgement NO_NEWS = new Acknowledgement.Delivered(List.of());
+
     private final long owner;
     private final long origin;
 
@@ -30,6 +36,7 @@ final class Acknowledgements {
 
     private Gap highest = new Gap(-1, null);
     private long deliveries;
+    private int inProgress;
 
     Acknowledgements(long owner, long origin) {
         this.owner = owner;
@@ -47,11 +54,13 @@ final class Acknowledgements {
         private long rangeEnd;
         private long callsInRange;
         private long grownAtDelivery;
+        private final boolean carriesNews;
 
         private Gap(long birth, @Nullable Gap below) {
             this.birth = birth;
             this.below = below;
             rangeEnd = birth + 1;
+            carriesNews = inProgress < BUSY_CALLS || KeyHash.of(birth) % 8 == 0;
         }
 
         TxId id() {
@@ -59,7 +68,7 @@ final class Acknowledgements {
         }
 
         Acknowledgement acknowledgement() {
-            return Acknowledgements.this.acknowledgement();
+            return carriesNews ? Acknowledgements.this.acknowledgement() : NO_NEWS;
         }
 
         /** Hears that the caller has been told. Only the first such news counts. */
@@ -74,6 +83,7 @@ final class Acknowledgements {
         highest.rangeEnd = gap.birth;
         highest.above = gap;
         highest = gap;
+        inProgress++;
         return gap;
     }
 
@@ -98,6 +108,7 @@ final class Acknowledgements {
             return;
         }
         gap.below = null;
+        inProgress--;
         if (!isKnown) {
             name(gap);
             return;

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import java.util.Arrays;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.runtime.WaitForecast;
@@ -34,10 +35,16 @@ import org.jspecify.annotations.Nullable;
  * never refused, so the process keeps its part of every key.
  */
 final class Lines {
+    private static final long[] NO_KEYS = {};
+
     private final ClientTuning tuning;
     private final WaitForecast forecast;
     private final RecentOutages outages;
-    private final Map<ShareKey, KeyLine> byKey = new HashMap<>();
+    private final HolderTable<Member> holders = new HolderTable<>();
+
+    /** Those who wait behind the holders, by the keys' hashes. Most keys have none. */
+    private final HolderTable<KeyLine> byKey = new HolderTable<>();
+
     private final Map<ShareHandle, Set<Member>> byShare = new LinkedHashMap<>();
     private final Map<ShareHandle, Set<Member>> awaitingTurns = new HashMap<>();
     private long lastArrival;
@@ -72,7 +79,11 @@ final class Lines {
     /** One call's standing in the lines. */
     final class Member {
         private final Call call;
-        private final List<KeyLine> lines = new ArrayList<>(4);
+
+        /** The hashes of the keys that it holds or waits for. */
+        private long[] keys = NO_KEYS;
+
+        private int keyCount;
         private int linesAwaited;
         private @Nullable ShareHandle awaitedShare;
         private @Nullable ShareHandle turnShare;
@@ -86,22 +97,26 @@ final class Lines {
         /** Returns a key that the attempt has read and that another call is about to change, or null. */
         @Nullable
         ShareKey obstacleOf(Submission attempt) {
-            for (ShareKey key : attempt.readAndWritten) {
-                if (isHeldByAnother(key)) {
-                    return key;
+            for (int i = 0; i < attempt.firstOnlyWritten; i++) {
+                if (isHeldByAnother(attempt.lineHashes[i])) {
+                    return attempt.keyAt(i);
                 }
             }
-            for (ShareKey key : attempt.onlyRead) {
-                if (isBeingWritten(key)) {
-                    return key;
+            for (int i = attempt.firstOnlyRead; i < attempt.lineHashes.length; i++) {
+                if (isBeingWritten(attempt.lineHashes[i])) {
+                    return attempt.keyAt(i);
                 }
             }
             return null;
         }
 
         boolean isHeldByAnother(ShareKey key) {
-            KeyLine line = byKey.get(key);
-            return line != null && !equals(line.holder);
+            return isHeldByAnother(key.hash);
+        }
+
+        private boolean isHeldByAnother(long key) {
+            Member holder = holders.get(key);
+            return holder != null && !equals(holder);
         }
 
         /** Waits for a key that another holds. */
@@ -114,7 +129,7 @@ final class Lines {
         void awaitAllKeys(ShareKey obstacle, Submission attempt) {
             awaitKey(obstacle);
             attempt.readAndWritten.forEach(this::enter);
-            attempt.onlyRead.stream().filter(this::isBeingWritten).forEach(this::enter);
+            attempt.onlyRead.stream().filter(key -> isBeingWritten(key.hash)).forEach(this::enter);
         }
 
         /** Waits for any keys of the share. A call that misses again keeps its place there. */
@@ -128,18 +143,19 @@ final class Lines {
 
         /** Holds what the attempt writes. A blind write need not go alone, so it lets those behind it go too. */
         void holdWritten(Submission attempt) {
-            if (!lines.isEmpty()) {
-                leaveAllBut(new HashSet<>(attempt.readAndWritten));
+            if (keyCount > 0) {
+                leaveAllBut(attempt.readAndWritten);
             }
-            attempt.readAndWritten.forEach(this::takeIfFree);
-            attempt.onlyWritten.forEach(this::takeIfFree);
+            for (int i = 0; i < attempt.firstOnlyRead; i++) {
+                takeIfFree(attempt.lineHashes[i]);
+            }
         }
 
         /** Holds just the key that the call queues for at the leader, if any, and counts it among those that await turns there. */
         void holdOnly(@Nullable ShareKey key, long nowMicros) {
-            leaveAllBut(key == null ? Set.of() : Set.of(key));
+            leaveAllBut(key == null ? List.of() : List.of(key));
             if (key != null) {
-                takeIfFree(key);
+                takeIfFree(key.hash);
                 turnShare = key.share;
                 turnWaitBeganMicros = nowMicros;
                 awaitingTurns
@@ -162,8 +178,10 @@ final class Lines {
 
         /** Leaves all lines. */
         void leave() {
-            lines.forEach(this::leave);
-            lines.clear();
+            for (int i = 0; i < keyCount; i++) {
+                leave(keys[i]);
+            }
+            keyCount = 0;
             linesAwaited = 0;
             if (awaitedShare != null) {
                 Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
@@ -195,10 +213,11 @@ final class Lines {
                 Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
                 return judge(awaitedShare, line, tuning.leastInFlight(), nowMicros, allowedMicros);
             }
-            for (KeyLine line : lines) {
-                if (line.waiting != null && !equals(line.holder)) {
+            for (int i = 0; i < keyCount; i++) {
+                KeyLine line = byKey.get(keys[i]);
+                if (line != null && isHeldByAnother(keys[i])) {
                     // One successor keeps the process in the key's queue, and each further call waits a round longer.
-                    return judge(line.key.share, line.waiting, 1, nowMicros, allowedMicros);
+                    return judge(line.share, line.waiting, 1, nowMicros, allowedMicros);
                 }
             }
             return 0;
@@ -232,76 +251,75 @@ final class Lines {
                             nowMicros);
         }
 
-        private boolean isBeingWritten(ShareKey key) {
-            KeyLine line = byKey.get(key);
-            return line != null && line.holder.call.isInFlight();
+        private boolean isBeingWritten(long key) {
+            Member holder = holders.get(key);
+            return holder != null && holder.call.isInFlight();
         }
 
-        private KeyLine takeIfFree(ShareKey key) {
-            KeyLine line = byKey.get(key);
-            if (line == null) {
-                line = new KeyLine(key, this);
-                byKey.put(key, line);
-                lines.add(line);
+        private void takeIfFree(long key) {
+            if (holders.get(key) == null) {
+                holders.put(key, this);
+                note(key);
             }
-            return line;
+        }
+
+        private void note(long key) {
+            if (keyCount == keys.length) {
+                keys = Arrays.copyOf(keys, Math.max(4, 2 * keyCount));
+            }
+            keys[keyCount++] = key;
         }
 
         private void enter(ShareKey key) {
-            KeyLine line = takeIfFree(key);
-            if (equals(line.holder)) {
+            takeIfFree(key.hash);
+            if (!isHeldByAnother(key)) {
                 return;
             }
-            if (line.waiting == null) {
-                line.waiting = new LinkedHashSet<>();
+            KeyLine line = byKey.get(key.hash);
+            if (line == null) {
+                line = new KeyLine(key.share, new LinkedHashSet<>());
+                byKey.put(key.hash, line);
             }
             if (line.waiting.add(this)) {
-                lines.add(line);
+                note(key.hash);
                 linesAwaited++;
             }
         }
 
-        private void leaveAllBut(Set<ShareKey> kept) {
-            List<KeyLine> before = List.copyOf(lines);
-            lines.clear();
-            for (KeyLine line : before) {
-                if (kept.contains(line.key)) {
-                    lines.add(line);
+        private void leaveAllBut(List<ShareKey> kept) {
+            Set<Long> keptHashes = new HashSet<>();
+            kept.forEach(key -> keptHashes.add(key.hash));
+            int before = keyCount;
+            keyCount = 0;
+            for (int i = 0; i < before; i++) {
+                if (keptHashes.contains(keys[i])) {
+                    note(keys[i]);
                 } else {
-                    leave(line);
+                    leave(keys[i]);
                 }
             }
         }
 
-        private void leave(KeyLine line) {
-            Set<Member> waiting = line.waiting;
-            if (!equals(line.holder)) {
-                Objects.requireNonNull(waiting).remove(this);
-            } else if (waiting == null || waiting.isEmpty()) {
-                byKey.remove(line.key);
-            } else {
-                Iterator<Member> first = waiting.iterator();
-                Member next = first.next();
-                first.remove();
-                line.holder = next;
-                if (--next.linesAwaited == 0) {
-                    next.call.onAtFrontOfLine();
+        private void leave(long key) {
+            KeyLine line = byKey.get(key);
+            if (line == null) {
+                holders.remove(key);
+                return;
+            }
+            Member waiter = isHeldByAnother(key) ? this : line.waiting.iterator().next();
+            line.waiting.remove(waiter);
+            if (line.waiting.isEmpty()) {
+                byKey.remove(key);
+            }
+            if (!equals(waiter)) {
+                holders.put(key, waiter);
+                if (--waiter.linesAwaited == 0) {
+                    waiter.call.onAtFrontOfLine();
                 }
             }
         }
     }
 
-    /** The holder of one key, and those who wait behind it. */
-    private static final class KeyLine {
-        final ShareKey key;
-        Member holder;
-
-        @Nullable
-        Set<Member> waiting;
-
-        KeyLine(ShareKey key, Member holder) {
-            this.key = key;
-            this.holder = holder;
-        }
-    }
+    /** Those who wait behind the holder of one key, who are never none. */
+    private record KeyLine(ShareHandle share, Set<Member> waiting) {}
 }

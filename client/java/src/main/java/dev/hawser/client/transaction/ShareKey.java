@@ -6,19 +6,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A key in a share. Its hash is worked out where it is made, which is mostly off the loop. */
 final class ShareKey {
+    private static final long FACTOR = 0x9E3779B97F4A7C15L;
+
     final ShareHandle share;
     final Key key;
-    private final int hash;
+
+    /** It stands for the key in the {@link Lines}, where a collision would only make one call wait for another. */
+    final long hash;
 
     ShareKey(ShareHandle share, Key key) {
         this.share = share;
         this.key = key;
-        // A key's own hash multiplies by 31, under which numbered keys collide.
-        long mixed = share.id();
+        long mixed = share.id() * FACTOR;
         for (byte next : key.bytes()) {
-            mixed = (mixed + next) * 0x9E3779B97F4A7C15L;
+            mixed = (Long.rotateLeft(mixed, 23) + next) * FACTOR;
         }
-        hash = (int) (mixed >>> 32);
+        hash = mixed;
     }
 
     @Override
@@ -28,6 +31,6 @@ final class ShareKey {
 
     @Override
     public int hashCode() {
-        return hash;
+        return (int) (hash >>> Integer.SIZE);
     }
 }

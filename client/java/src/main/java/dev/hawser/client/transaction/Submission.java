@@ -1,5 +1,7 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.client.raw.OtherForms;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
@@ -42,13 +44,21 @@ final class Submission {
     final List<ShareKey> readAndWritten = new ArrayList<>(4);
 
     final List<ShareKey> onlyRead = new ArrayList<>(0);
-    final List<ShareKey> onlyWritten = new ArrayList<>(0);
+    private final List<ShareKey> onlyWritten = new ArrayList<>(0);
+
+    /** The hashes of the keys that it reads and writes, then of those that it only writes, then of those that it only reads. */
+    final long[] lineHashes;
+
+    final int firstOnlyWritten;
+    final int firstOnlyRead;
+
+    private final boolean touchesNothing;
 
     /** The conditions that its guards stand for. Any other guard means just what the leader checks. */
-    final Map<ShareKey, Predicate<byte[]>> conditions = new HashMap<>(0);
+    private Map<ShareKey, Predicate<byte[]>> conditions = Map.of();
 
     /** Whether it has a guard that is false if its reads are current. */
-    boolean hasFalseGuard;
+    private boolean hasFalseGuard;
 
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
     Submission(
@@ -92,6 +102,43 @@ final class Submission {
         message = out.toArray();
         bytes = message.length;
         writes = !attempt.writesNothing();
+        touchesNothing = shares.isEmpty();
+        firstOnlyWritten = readAndWritten.size();
+        firstOnlyRead = firstOnlyWritten + onlyWritten.size();
+        lineHashes = new long[firstOnlyRead + onlyRead.size()];
+        for (int i = 0; i < lineHashes.length; i++) {
+            lineHashes[i] = keyAt(i).hash;
+        }
+    }
+
+    /** Returns the key that has this place among the {@link #lineHashes}. */
+    ShareKey keyAt(int index) {
+        if (index < firstOnlyWritten) {
+            return readAndWritten.get(index);
+        }
+        return index < firstOnlyRead ? onlyWritten.get(index - firstOnlyWritten) : onlyRead.get(index - firstOnlyRead);
+    }
+
+    /** Judges a guard that a leader has denied for its bytes. Returns null if it is false, and otherwise what the next run should expect. */
+    @Nullable
+    OtherForms formsToTryAfter(OtherForms tried, @Nullable ShareKey target, @Nullable Found found) {
+        if (hasFalseGuard || conditions.isEmpty()) {
+            return null;
+        } else if (target == null) {
+            // A vote that is repeated from the ledger names no key.
+            return OtherForms.READ_INSTEAD;
+        }
+        Predicate<byte[]> condition = conditions.get(target);
+        if (condition == null || found == null) {
+            return condition == null ? null : OtherForms.READ_INSTEAD;
+        }
+        byte[] object = found.object();
+        try {
+            return object != null && condition.test(object) ? tried.with(target.share.name(), target.key, object) : null;
+        } catch (RuntimeException | Error fromTheApplication) {
+            // A record's own code must not stop the loop. The next run meets the same failure, and passes it on.
+            return OtherForms.READ_INSTEAD;
+        }
     }
 
     /** The groups are part of the message, so that every copy of the attempt goes to the same ones, whichever gateway passes it on. */
@@ -105,7 +152,7 @@ final class Submission {
     }
 
     boolean touchesNothing() {
-        return shares.isEmpty();
+        return touchesNothing;
     }
 
     /** Returns one of its shares that has been deleted, or null. No gateway will take another copy of it then. */
@@ -161,9 +208,10 @@ final class Submission {
                         .add(new ShareKey(touch.share, write.key()));
             }
         }
-        touch.writer
-                .conditions()
-                .forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
+        if (!touch.writer.conditions().isEmpty()) {
+            conditions = conditions.isEmpty() ? new HashMap<>() : conditions;
+            touch.writer.conditions().forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
+        }
         hasFalseGuard |= touch.writer.hasFalseGuard();
         for (Span read : part.reads()) {
             if (read instanceof Key key
