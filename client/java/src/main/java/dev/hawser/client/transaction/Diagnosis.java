@@ -86,7 +86,7 @@ final class Diagnosis {
 
     Ending refused(RefusalReason reason, String advice) {
         return reason == RefusalReason.OVERLOADED
-                ? refusedFor(calls.admission.retryAfterMicros(), reason, advice)
+                ? refusedFor(calls.admission.entrance.retryAfterMicros, reason, advice)
                 : Ending.of(new Outcome.Refused<>(call.publicId, reason, advice));
     }
 
@@ -110,7 +110,7 @@ final class Diagnosis {
     @Nullable
     Ending refusalIfHopeless(Stage stage, Lines.Member lines, long nowMicros) {
         long allowedMicros = call.timing.allowedMicros;
-        if (stage == Stage.QUEUED && calls.admission.refuses(allowedMicros)) {
+        if (stage == Stage.QUEUED && calls.admission.entrance.refuses(allowedMicros)) {
             return refusedByAdmission();
         }
         boolean waitsForKeys = stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN;

@@ -1,0 +1,58 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.threads.SharedCount;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What a new call sees of the {@link Admission} on its own thread, so that refusing it costs the loop nothing. Any thread may use it.
+ * Only the admission sets its fields, and leaves them alone while no call waits.
+ */
+final class Entrance {
+    /** It bounds the process's memory, and is part of its contract. */
+    private static final int MAX_CALLS = 100_000;
+
+    volatile boolean hasQueue;
+    volatile boolean viewStandsStill;
+    volatile long predictedWaitMicros;
+
+    /** When a call that is refused now should be tried again. */
+    volatile long retryAfterMicros;
+
+    private final SharedCount inProgress = new SharedCount();
+    private final AtomicInteger refused = new AtomicInteger();
+
+    /** Counts a call in, and tells whether there is memory for it. Either way it must be counted out. */
+    boolean countIn() {
+        return inProgress.add(1) <= MAX_CALLS;
+    }
+
+    void countOut() {
+        inProgress.add(-1);
+    }
+
+    int inProgress() {
+        return inProgress.get();
+    }
+
+    /** Tells whether a call with such a deadline is refused, and if so counts it. */
+    boolean refuses(long allowedMicros) {
+        boolean refuses = predictedWaitMicros > allowedMicros;
+        if (refuses) {
+            refused.incrementAndGet();
+        }
+        return refuses;
+    }
+
+    /** Returns how many calls have been refused since it was last asked. */
+    int takeRefused() {
+        return refused.get() > 0 ? refused.getAndSet(0) : 0;
+    }
+
+    /**
+     * Tells whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need
+     * a fresh one, or may need a share that is known to be down.
+     */
+    boolean defersBodies() {
+        return hasQueue && !viewStandsStill;
+    }
+}
