@@ -1,5 +1,8 @@
 package dev.hawser.bench.driver;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -50,6 +53,11 @@ final class Sender {
     private final LongAdder started = new LongAdder();
     private final LongAdder confirmed = new LongAdder();
     private final LongAdder unfinished = new LongAdder();
+    private final AtomicLongArray appliedByShare;
+
+    /** Commits whose times have been taken. One thread records them, as the many that confirm them would queue for the histograms. */
+    private final Queue<Runnable> unrecorded = new ConcurrentLinkedQueue<>();
+
     private volatile FaultWatch watch = FaultWatch.NONE;
 
     Sender(
@@ -64,6 +72,7 @@ final class Sender {
         this.measurements = measurements;
         this.sightings = sightings;
         this.commitGaps = new Gaps(timetable);
+        this.appliedByShare = new AtomicLongArray(workload.shares().size());
     }
 
     /** Starts a job, and later tells whether it was applied. */
@@ -84,12 +93,26 @@ final class Sender {
         return new Progress(started.sum(), confirmed.sum(), unfinished.sum());
     }
 
+    /** Records the commits so far, and returns whether all have been seen by their watchers. */
+    synchronized boolean collect() {
+        for (int left = unrecorded.size(); left > 0; left--) {
+            unrecorded.remove().run();
+        }
+        return sightings.collect(System.nanoTime());
+    }
+
     /** Waits for what is in flight, once no more is being sent. */
     void drain() {
         if (!Waits.until(() -> unsettled.get() == 0, DRAIN_LIMIT)) {
             measurements.violations.report(unsettled.get() + " transactions never got a final outcome");
         }
-        Waits.until(() -> sightings.collect(System.nanoTime()), DRAIN_LIMIT);
+        Waits.until(this::collect, DRAIN_LIMIT);
+        for (int share = 0; share < appliedByShare.length(); share++) {
+            long amount = appliedByShare.getAndSet(share, 0);
+            if (amount != 0) {
+                measurements.evidence.onApplied(share, amount);
+            }
+        }
         measurements.note(Figure.MAX_WAIT_MILLIS, longestWaitNanos.get() / 1e6);
         measurements.note(Figure.COMMIT_STALL_MILLIS, commitGaps.longestMillis());
     }
@@ -141,7 +164,10 @@ final class Sender {
             if (outcome instanceof Outcome.Committed<?> commit && commit.inView()) {
                 actor.order()
                         .onConfirmed(commit.time(), actor.hawser().snapshot().time());
-                recordCommit(commit.time(), nowNanos);
+                confirmed.increment();
+                commitGaps.onEvent(nowNanos);
+                FaultWatch watchedNow = watch;
+                unrecorded.add(() -> recordCommit(commit.time(), nowNanos, watchedNow));
                 settle(true);
                 return;
             }
@@ -160,9 +186,7 @@ final class Sender {
             }
         }
 
-        private void recordCommit(long time, long nowNanos) {
-            confirmed.increment();
-            commitGaps.onEvent(nowNanos);
+        private void recordCommit(long time, long nowNanos, FaultWatch watch) {
             Bucket ofClass = measurements.ofClass(job.kind());
             secondOf(nowNanos).commits.incrementAndGet();
             if (timetable.measures(nowNanos)) {
@@ -172,7 +196,7 @@ final class Sender {
             if (watch.covers(job, nowNanos)) {
                 measurements.duringFault(job.kind()).commits.incrementAndGet();
             }
-            List<Bucket> buckets = recordEnd(nowNanos);
+            List<Bucket> buckets = recordEnd(nowNanos, watch);
             buckets.forEach(bucket -> bucket.confirm.recordNanos(nowNanos - startNanos));
             if (isMeasured(nowNanos)) {
                 ofClass.durable.recordNanos(durableNanos - startNanos);
@@ -194,7 +218,7 @@ final class Sender {
         private void recordUnfinished(String reason, long nowNanos) {
             unfinished.increment();
             boolean watched = sightings.drawWatcher(actor.number(), job.share()) != null;
-            for (Bucket bucket : recordEnd(nowNanos)) {
+            for (Bucket bucket : recordEnd(nowNanos, watch)) {
                 bucket.unfinished.incrementAndGet();
                 bucket.confirm.recordNever();
                 if (watched) {
@@ -210,7 +234,7 @@ final class Sender {
         }
 
         /** Records what does not depend on the outcome, and returns where the times belong. */
-        private List<Bucket> recordEnd(long nowNanos) {
+        private List<Bucket> recordEnd(long nowNanos, FaultWatch watch) {
             if (!isMeasured(nowNanos)) {
                 return List.of(secondOf(startNanos));
             }
@@ -250,7 +274,7 @@ final class Sender {
 
         private void settle(boolean applied) {
             if (applied) {
-                job.growth().accept(measurements.evidence::onApplied);
+                job.growth().accept(appliedByShare::addAndGet);
             }
             long waitedUntilNanos = applied ? lastAttemptNanos : outcomeNanos;
             if (workload.wantsHotObject(job) && timetable.measures(waitedUntilNanos)) {
