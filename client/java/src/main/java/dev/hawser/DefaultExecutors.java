@@ -2,8 +2,6 @@ package dev.hawser;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 
 /**
  * The executors of applications that name none. Transactions and watchers each have their own, and neither is the JVM's

@@ -30,6 +30,7 @@ public interface SharedMap<K, V> extends SharedCollection {
      *
      * <ul>
      *   <li>A record that was <b>read</b>, from anywhere and at any time, brings its own. So does a copy by {@link Records#with}.
+     *       But one that was read outside this transaction, before the process had met any unknown field of its type, counts as built.
      *   <li>A record that the application <b>built</b> takes those of the record with its {@link Identity} that the transaction has read,
      *       replaced or deleted.
      * </ul>

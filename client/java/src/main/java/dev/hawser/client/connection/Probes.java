@@ -1,7 +1,6 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers when recent probes were sent, which gives views their age and turns their lease. */

@@ -1,6 +1,5 @@
 package dev.hawser.client.mapping;
 
-import java.util.IdentityHashMap;
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.values.CollectionKey;
@@ -9,6 +8,7 @@ import dev.hawser.kernel.keys.Key;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * values may have reached the application by another way.
  */
 final class Originals {
-    private final Map<Class<?>, Family> families = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Class<?>, Family> families = new IdentityHashMap<>(2);
 
     /** Objects that hide nothing. They matter only as rivals of one that does, so they are not looked into before such a one is met. */
     private final List<Runnable> deferred = new ArrayList<>(0);
@@ -201,6 +201,12 @@ final class Originals {
         return null;
     }
 
+    boolean hasBuiltRecordOfHidingFamily() {
+        return families.entrySet().stream()
+                .anyMatch(met -> met.getValue().hasBuiltRecord
+                        && ReadRecords.of(met.getKey()).hasMetHiddenParts());
+    }
+
     /** Tells whether a record may be a copy of one with hidden parts that was met, even if its identity has been changed. */
     boolean mayHaveLostParts(RecordCodec type, @Nullable ByteBuffer identity) {
         Family family = familyOf(type);
@@ -239,9 +245,12 @@ final class Originals {
         if (identity == null) {
             family.firstHidingWithoutIdentity = Objects.requireNonNullElse(family.firstHidingWithoutIdentity, original);
         }
-        boolean mayBeCopied = family.hasWrittenWithoutIdentity || (identity == null
-                ? !family.written.isEmpty()
-                : !family.written.getOrDefault(identity, original.hidden()).equals(original.hidden()));
+        boolean mayBeCopied = family.hasWrittenWithoutIdentity
+                || (identity == null
+                        ? !family.written.isEmpty()
+                        : !family.written
+                                .getOrDefault(identity, original.hidden())
+                                .equals(original.hidden()));
         if (removed && mayBeCopied) {
             throw original.refusal(type, "This transaction wrote the one before it removed the other.");
         }

@@ -50,7 +50,9 @@ final class ReadValues {
     /** Tells whether a decoded value is a record of which each read makes a new instance. */
     static boolean isRecordOfItsOwn(Object value) {
         return !(value instanceof Enum)
-                && SHAPES.get(value.getClass()).filter(shape -> !shape.isSingleton()).isPresent();
+                && SHAPES.get(value.getClass())
+                        .filter(shape -> !shape.isSingleton())
+                        .isPresent();
     }
 
     /** Only an element that {@code equals} does not find is searched for. */

@@ -1,9 +1,7 @@
 package dev.hawser.client.raw;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds what the layer above remembers for one run of a transaction, across all its shares. For one thread. */
 public final class RunScope {

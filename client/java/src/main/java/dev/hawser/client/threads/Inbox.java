@@ -1,12 +1,10 @@
 package dev.hawser.client.threads;
 
+import dev.hawser.kernel.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import dev.hawser.kernel.runtime.Loop;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The way onto a client's loop from any thread. Tasks that come close together cost one wake-up, and what they send

@@ -1,7 +1,7 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.commit.Acknowledgement;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;

@@ -148,6 +148,10 @@ final class Draft implements RawTransaction {
         return lostOn;
     }
 
+    RunScope scope() {
+        return scope;
+    }
+
     Collection<Touch> touches() {
         return touches.values();
     }

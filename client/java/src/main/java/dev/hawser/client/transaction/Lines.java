@@ -1,14 +1,12 @@
 package dev.hawser.client.transaction;
 
-import java.util.Arrays;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.runtime.WaitForecast;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -306,7 +304,8 @@ final class Lines {
                 holders.remove(key);
                 return;
             }
-            Member waiter = isHeldByAnother(key) ? this : line.waiting.iterator().next();
+            Member waiter =
+                    isHeldByAnother(key) ? this : line.waiting.iterator().next();
             line.waiting.remove(waiter);
             if (line.waiting.isEmpty()) {
                 byKey.remove(key);

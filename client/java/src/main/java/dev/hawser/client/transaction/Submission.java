@@ -1,8 +1,7 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.client.raw.OtherForms;
-import dev.hawser.kernel.commit.Found;
 import dev.hawser.RefusalReason;
+import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -10,6 +9,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
@@ -134,7 +134,9 @@ final class Submission {
         }
         byte[] object = found.object();
         try {
-            return object != null && condition.test(object) ? tried.with(target.share.name(), target.key, object) : null;
+            return object != null && condition.test(object)
+                    ? tried.with(target.share.name(), target.key, object)
+                    : null;
         } catch (RuntimeException | Error fromTheApplication) {
             // A record's own code must not stop the loop. The next run meets the same failure, and passes it on.
             return OtherForms.READ_INSTEAD;
@@ -210,7 +212,9 @@ final class Submission {
         }
         if (!touch.writer.conditions().isEmpty()) {
             conditions = conditions.isEmpty() ? new HashMap<>() : conditions;
-            touch.writer.conditions().forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
+            touch.writer
+                    .conditions()
+                    .forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
         }
         hasFalseGuard |= touch.writer.hasFalseGuard();
         for (Span read : part.reads()) {

@@ -42,7 +42,10 @@ public final class Values {
     }
 
     public static byte[] ofLong(long value) {
-        return Tag.INTEGER.start(varintBytes((value << 1) ^ (value >> 63))).writeSigned(value).toArray();
+        return Tag.INTEGER
+                .start(varintBytes((value << 1) ^ (value >> 63)))
+                .writeSigned(value)
+                .toArray();
     }
 
     /** Returns the size of some bytes together with the length that goes before them. */

@@ -100,8 +100,7 @@ final class Driver {
             return;
         }
         ScheduledExecutorService background = Waits.thread("bench-background");
-        background.scheduleWithFixedDelay(
-                sender::collect, 0, COLLECT_MILLIS, TimeUnit.MILLISECONDS);
+        background.scheduleWithFixedDelay(sender::collect, 0, COLLECT_MILLIS, TimeUnit.MILLISECONDS);
         if (assignment.plan().afterSeconds() > 0) {
             // With a fixed delay, a process that wakes from a pause does not count once for each second that it missed.
             background.scheduleWithFixedDelay(() -> countStaleViews(timetable), 1, 1, TimeUnit.SECONDS);

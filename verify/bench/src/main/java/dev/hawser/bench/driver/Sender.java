@@ -1,8 +1,5 @@
 package dev.hawser.bench.driver;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLongArray;
 import dev.hawser.AbortReason;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -25,11 +22,14 @@ import dev.hawser.bench.workload.Job;
 import dev.hawser.bench.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;

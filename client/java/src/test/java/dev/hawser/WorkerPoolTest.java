@@ -1,0 +1,57 @@
+package dev.hawser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class WorkerPoolTest {
+    private final WorkerPool pool = new WorkerPool(4);
+
+    @Test
+    void aTaskThatBlocksDelaysNeitherThoseBehindItNorOneThatItGave() {
+        for (int round = 0; round < 200; round++) {
+            var released = new Semaphore(0);
+            pool.execute(released::acquireUninterruptibly);
+            pool.execute(released::acquireUninterruptibly);
+            CompletableFuture<Boolean> last = CompletableFuture.supplyAsync(
+                    () -> {
+                        pool.execute(() -> released.release(3));
+                        released.acquireUninterruptibly();
+                        return true;
+                    },
+                    pool);
+
+            assertThat(last.join()).isTrue();
+        }
+    }
+
+    @Test
+    void everyTaskRunsOnceAndInheritsNoInterrupt() throws InterruptedException {
+        var runs = new AtomicInteger();
+        var ended = new CountDownLatch(100);
+        for (int chain = 0; chain < 100; chain++) {
+            runChain(1_000, runs, ended);
+        }
+        ended.await();
+
+        assertThat(runs).hasValue(100_000);
+    }
+
+    private void runChain(int left, AtomicInteger runs, CountDownLatch ended) {
+        pool.execute(() -> {
+            runs.addAndGet(Thread.currentThread().isInterrupted() ? 0 : 1);
+            Thread.currentThread().interrupt();
+            if (left == 1) {
+                ended.countDown();
+            } else {
+                runChain(left - 1, runs, ended);
+            }
+        });
+    }
+}
