@@ -67,7 +67,7 @@ final class Delivery {
     void resolve(Consumer<ToProcess.Resolved> onResolved) {
         if (resolution == null) {
             Submission open = Objects.requireNonNull(submission);
-            Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt, open.bytes));
+            Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt));
             resolution = calls.requests.send(
                     number -> new ToGateway.Resolve(number, call.id, open.attempt.number(), fingerprint),
                     ToProcess.Resolved.class,

@@ -119,14 +119,20 @@ public final class ByteReader {
         return new String(array, advance(length), length, StandardCharsets.UTF_8);
     }
 
-    public <T> List<T> readList(Function<ByteReader, T> readItem) {
+    /** Reads the count of a list, and charges its items to the {@linkplain #limitItems limit}. */
+    public int readCount() {
         int count = readInt();
-        if (count == 0) {
-            return List.of();
-        }
         require(count <= end - position, "a list is longer than its message");
         itemsAllowed -= count;
         require(itemsAllowed >= 0, "the lists have too many items");
+        return count;
+    }
+
+    public <T> List<T> readList(Function<ByteReader, T> readItem) {
+        int count = readCount();
+        if (count == 0) {
+            return List.of();
+        }
         List<T> items = new ArrayList<>(Math.min(count, 1024));
         for (int i = 0; i < count; i++) {
             items.add(readItem.apply(this));
@@ -138,12 +144,20 @@ public final class ByteReader {
     public <T> List<T> readListToPassOn(Function<ByteReader, T> readItem) {
         int start = position;
         List<T> items = readList(readItem);
+        return new DecodedList<>(items, keepSince(start));
+    }
+
+    /** Returns what has been read since a {@link #position}. It keeps at most twice its own size alive. */
+    public Slice keepSince(int start) {
         int length = position - start;
-        // Whoever holds the list has room for its own size, and not for a packet that is mostly something else.
-        Slice encoded = length < array.length / 2
+        return length < array.length / 2
                 ? Slice.of(Arrays.copyOfRange(array, start, position))
                 : new Slice(array, start, length);
-        return new DecodedList<>(items, encoded);
+    }
+
+    /** Returns the array that positions refer to. */
+    public byte[] array() {
+        return array;
     }
 
     public void skip(int length) {

@@ -113,11 +113,11 @@ public final class ByteWriter {
 
     /** Writes the items after their count. */
     public <T> ByteWriter writeList(Collection<? extends T> items, BiConsumer<T, ByteWriter> writeItem) {
-        if (items instanceof DecodedList<?> decoded) {
+        if (items instanceof EncodedList list) {
             return writeRaw(
-                    decoded.encoded().array(),
-                    decoded.encoded().offset(),
-                    decoded.encoded().length());
+                    list.encoded().array(),
+                    list.encoded().offset(),
+                    list.encoded().length());
         }
         writeVarint(items.size());
         for (T item : items) {

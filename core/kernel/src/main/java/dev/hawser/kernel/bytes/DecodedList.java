@@ -9,7 +9,7 @@ import java.util.RandomAccess;
  * A list that remembers the bytes that it was read from, so that writing it again is one copy. It never changes. It keeps
  * up to twice those bytes alive, so whoever holds it for long makes a plain copy.
  */
-final class DecodedList<T> extends AbstractList<T> implements RandomAccess {
+final class DecodedList<T> extends AbstractList<T> implements RandomAccess, EncodedList {
     private final List<T> items;
     private final Slice encoded;
 
@@ -18,8 +18,8 @@ final class DecodedList<T> extends AbstractList<T> implements RandomAccess {
         this.encoded = encoded;
     }
 
-    /** Returns the count and the items. */
-    Slice encoded() {
+    @Override
+    public Slice encoded() {
         return encoded;
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.objects.TxId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One run of a transaction's body. It never changes once sent, and sending it again is harmless.
@@ -34,7 +35,7 @@ public record Attempt(
      */
     public static final int ADOPTED_BASE = 1 << 30;
 
-    private static final int HELD_BYTES_PER_ITEM = 64;
+    static final int HELD_BYTES_PER_ITEM = 64;
 
     public Attempt(TxId id, int number, long rank, long snapshot, long heardThrough, List<Part> parts) {
         this(id, number, rank, snapshot, new Acknowledgement.HeardThrough(heardThrough), parts, 0);
@@ -88,6 +89,17 @@ public record Attempt(
     }
 
     public static Attempt read(ByteReader in) {
+        return read(in, rest -> rest.readListToPassOn(Part::read));
+    }
+
+    /** Reads it as a gateway does, with {@link EncodedParts}, and rejects what no store should be given. */
+    public static Attempt readChecked(ByteReader in) {
+        Attempt attempt = read(in, EncodedParts::read);
+        ByteReader.require(attempt.number > 0, "attempts count from 1");
+        return attempt;
+    }
+
+    private static Attempt read(ByteReader in, Function<ByteReader, List<Part>> readParts) {
         TxId id = TxId.read(in);
         int first = in.readInt();
         return new Attempt(
@@ -96,7 +108,7 @@ public record Attempt(
                 in.readVarint(),
                 in.readVarint(),
                 first != 0 ? new Acknowledgement.HeardThrough(in.readVarint()) : Acknowledgement.read(in),
-                in.readListToPassOn(Part::read),
+                readParts.apply(in),
                 0);
     }
 
@@ -108,17 +120,5 @@ public record Attempt(
 
     public static Attempt readWithDigest(ByteReader in) {
         return read(in).withDigest(in.readFixed32());
-    }
-
-    /** Rejects what decodes, but no store should be given. */
-    public void check() {
-        ByteReader.require(number > 0, "attempts count from 1");
-        ByteReader.require(!parts.isEmpty(), "an attempt touches no share");
-        int previousShare = -1;
-        for (Part part : parts) {
-            ByteReader.require(part.share() > previousShare, "parts are out of order");
-            previousShare = part.share();
-            part.check();
-        }
     }
 }

@@ -1,6 +1,8 @@
 package dev.hawser.kernel.commit;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.EncodedList;
+import dev.hawser.kernel.bytes.Slice;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -10,13 +12,17 @@ import java.security.NoSuchAlgorithmException;
  */
 public final class Fingerprints {
     private final MessageDigest hash = sha256();
+    private final ByteWriter head = new ByteWriter();
 
-    /** Takes an attempt that is encoded in about so many bytes. */
-    public byte[] of(Attempt attempt, int bytes) {
-        var out = new ByteWriter(bytes);
-        attempt.id().write(out);
-        out.writeVarint(attempt.number()).writeVarint(attempt.snapshot()).writeList(attempt.parts(), Part::write);
-        hash.update(out.array(), 0, out.size());
+    public byte[] of(Attempt attempt) {
+        head.clear();
+        attempt.id().write(head);
+        head.writeVarint(attempt.number()).writeVarint(attempt.snapshot());
+        hash.update(head.array(), 0, head.size());
+        Slice parts = attempt.parts() instanceof EncodedList list
+                ? list.encoded()
+                : new ByteWriter().writeList(attempt.parts(), Part::write).toSlice();
+        hash.update(parts.array(), parts.offset(), parts.length());
         return hash.digest();
     }
 

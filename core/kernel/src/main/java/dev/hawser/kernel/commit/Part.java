@@ -86,10 +86,14 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
         } else if (write instanceof Write.Unplace unplace) {
             keyBytes += unplace.element().length();
         }
+        checkWrittenKey(
+                keyBytes, write.key().isReserved(), write instanceof Change.Put, write instanceof Change.Delete);
+    }
+
+    static void checkWrittenKey(int keyBytes, boolean isReserved, boolean isPut, boolean isDelete) {
         // An append makes a key longer than its prefix, and that key must be deletable, and restorable from a backup.
-        int allowance = write instanceof Change.Put ? Effects.APPENDED_KEY_BYTES : 0;
-        ByteReader.require(
-                keyBytes <= Key.MAX_BYTES + allowance || write instanceof Change.Delete, "a key is too long");
-        ByteReader.require(!write.key().isReserved(), "a reserved key is written");
+        int allowance = isPut ? Effects.APPENDED_KEY_BYTES : 0;
+        ByteReader.require(keyBytes <= Key.MAX_BYTES + allowance || isDelete, "a key is too long");
+        ByteReader.require(!isReserved, "a reserved key is written");
     }
 }

@@ -64,7 +64,11 @@ public final class Key implements Span, Comparable<Key> {
     }
 
     public boolean isReserved() {
-        return compareTo(RESERVED) >= 0;
+        return bytes.length > 0 && beginsReserved(bytes[0]);
+    }
+
+    public static boolean beginsReserved(byte first) {
+        return first == RESERVED.bytes[0];
     }
 
     @Override
@@ -82,9 +86,14 @@ public final class Key implements Span, Comparable<Key> {
     }
 
     public static Key read(ByteReader in) {
+        return new Key(in.readRaw(readLength(in)));
+    }
+
+    /** Reads the length that precedes a key's bytes. */
+    public static int readLength(ByteReader in) {
         int length = in.readInt();
         ByteReader.require(length <= MAX_DERIVED_BYTES, "a key is too long");
-        return new Key(in.readRaw(length));
+        return length;
     }
 
     @Override

@@ -10,10 +10,10 @@ import java.util.Arrays;
  * and decoding them all into objects was most of what a process allocated.
  */
 public final class ChangeCursor {
-    static final int PUT = 1;
-    static final int DELETE = 2;
-    static final int PATCH = 3;
-    static final int ADD = 4;
+    public static final int PUT = 1;
+    public static final int DELETE = 2;
+    public static final int PATCH = 3;
+    public static final int ADD = 4;
 
     private final ByteReader in = new ByteReader(Fields.NONE);
     private byte[] array = Fields.NONE;

@@ -133,12 +133,17 @@ public final class Fields {
 
     /** Rejects anything but a well-formed object or, if empty values are allowed, patch. */
     public static void check(byte[] fields, boolean emptyValuesAllowed) {
-        ByteReader.require(fields.length <= MAX_OBJECT_BYTES, "an object is too large");
+        check(fields, 0, fields.length, emptyValuesAllowed);
+    }
+
+    /** Does the same for a part of an array. */
+    public static void check(byte[] fields, int from, int to, boolean emptyValuesAllowed) {
+        ByteReader.require(to - from <= MAX_OBJECT_BYTES, "an object is too large");
         int previousStart = 0;
         int previousEnd = 0;
-        for (var field = FieldWalk.over(fields); field.present; field.advance()) {
+        for (var field = new FieldWalk().startOn(fields, from, to); field.present; field.advance()) {
             ByteReader.require(
-                    field.start == 0 || field.compareName(fields, previousStart, previousEnd) > 0,
+                    field.start == from || field.compareName(fields, previousStart, previousEnd) > 0,
                     "fields are out of order");
             ByteReader.require(emptyValuesAllowed || field.hasValue(), "a field has no value");
             previousStart = field.nameStart;

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * mind that the object has changed since the snapshot.
  */
 public sealed interface Guard {
+    int PRESENCE = 1;
+    int MATCHES = 2;
+    int BETWEEN = 3;
+    int MATCHES_STRICTLY = 4;
+
     Key key();
 
     boolean holdsFor(byte @Nullable [] object);
@@ -26,7 +31,7 @@ public sealed interface Guard {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(1));
+            key.write(out.writeByte(PRESENCE));
             out.writeBoolean(present);
         }
     }
@@ -48,7 +53,7 @@ public sealed interface Guard {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(nullIsMissing ? 2 : 4));
+            key.write(out.writeByte(nullIsMissing ? MATCHES : MATCHES_STRICTLY));
             out.writeBytes(fields);
         }
     }
@@ -63,7 +68,7 @@ public sealed interface Guard {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(3));
+            key.write(out.writeByte(BETWEEN));
             out.writeSigned(min).writeSigned(max);
         }
     }
@@ -72,9 +77,9 @@ public sealed interface Guard {
         int kind = in.readByte();
         Key key = Key.read(in);
         return switch (kind) {
-            case 1 -> new Presence(key, in.readBoolean());
-            case 2, 4 -> new Matches(key, in.readBytes(), kind == 2);
-            case 3 -> new Between(key, in.readSigned(), in.readSigned());
+            case PRESENCE -> new Presence(key, in.readBoolean());
+            case MATCHES, MATCHES_STRICTLY -> new Matches(key, in.readBytes(), kind == MATCHES);
+            case BETWEEN -> new Between(key, in.readSigned(), in.readSigned());
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }

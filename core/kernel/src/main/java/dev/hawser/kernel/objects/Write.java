@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Write
         permits Change, Write.PatchIfPresent, Write.Replace, Write.Append, Write.Place, Write.Unplace {
+    // These tags go on from those of the changes, which are in ChangeCursor.
+    int PATCH_IF_PRESENT = 5;
+    int APPEND = 6;
+    int PLACE = 7;
+    int UNPLACE = 8;
+    int REPLACE = 9;
+
     /** Returns the key written, or the prefix of the queue or list. */
     Key key();
 
@@ -44,7 +51,7 @@ public sealed interface Write
     record PatchIfPresent(Key key, byte[] fields) implements Write {
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(5));
+            key.write(out.writeByte(PATCH_IF_PRESENT));
             out.writeBytes(fields);
         }
     }
@@ -61,7 +68,7 @@ public sealed interface Write
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(9));
+            key.write(out.writeByte(REPLACE));
             out.writeBytes(fields);
         }
     }
@@ -70,7 +77,7 @@ public sealed interface Write
     record Append(Key key, byte[] object) implements Write {
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(6));
+            key.write(out.writeByte(APPEND));
             out.writeBytes(object);
         }
     }
@@ -85,7 +92,7 @@ public sealed interface Write
     record Place(Key key, Key element, Where where, Key anchor, boolean moveOnly) implements Write {
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(7));
+            key.write(out.writeByte(PLACE));
             element.write(out);
             anchor.write(out.writeEnum(where));
             out.writeBoolean(moveOnly);
@@ -96,7 +103,7 @@ public sealed interface Write
     record Unplace(Key key, Key element) implements Write {
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(8));
+            key.write(out.writeByte(UNPLACE));
             element.write(out);
         }
     }
@@ -117,11 +124,11 @@ public sealed interface Write
             case ChangeCursor.DELETE -> new Change.Delete(key);
             case ChangeCursor.PATCH -> new Change.Patch(key, in.readBytes());
             case ChangeCursor.ADD -> new Change.Add(key, in.readSigned());
-            case 5 -> new PatchIfPresent(key, in.readBytes());
-            case 6 -> new Append(key, in.readBytes());
-            case 7 -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());
-            case 8 -> new Unplace(key, Key.read(in));
-            case 9 -> new Replace(key, in.readBytes());
+            case PATCH_IF_PRESENT -> new PatchIfPresent(key, in.readBytes());
+            case APPEND -> new Append(key, in.readBytes());
+            case PLACE -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());
+            case UNPLACE -> new Unplace(key, Key.read(in));
+            case REPLACE -> new Replace(key, in.readBytes());
             default -> throw new MalformedException("unknown kind of write " + kind);
         };
     }

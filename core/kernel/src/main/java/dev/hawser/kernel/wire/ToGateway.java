@@ -10,6 +10,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.List;
+import java.util.function.Function;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
@@ -423,6 +424,10 @@ public sealed interface ToGateway extends Message {
     }
 
     static ToGateway read(ByteReader in) {
+        return read(in, Attempt::read);
+    }
+
+    static ToGateway read(ByteReader in, Function<ByteReader, Attempt> readAttempt) {
         int kind = in.readByte();
         return switch (kind) {
             case 1, 12, 13, 42 -> readHello(kind, in);
@@ -431,9 +436,9 @@ public sealed interface ToGateway extends Message {
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
-            case 5 -> new Submit(Attempt.read(in));
-            case 34 -> new Submit(Attempt.read(in), in.readList(ByteReader::readInt));
-            case 36 -> new Submit(Attempt.read(in), in.readList(ByteReader::readInt), in.readString());
+            case 5 -> new Submit(readAttempt.apply(in));
+            case 34 -> new Submit(readAttempt.apply(in), in.readList(ByteReader::readInt));
+            case 36 -> new Submit(readAttempt.apply(in), in.readList(ByteReader::readInt), in.readString());
             case 6 ->
                 new AskTurn(
                         TxId.read(in),

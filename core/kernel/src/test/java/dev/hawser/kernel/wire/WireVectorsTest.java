@@ -117,7 +117,7 @@ class WireVectorsTest {
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
-        Slice fingerprint = Slice.of(new Fingerprints().of(attemptWithEverything(), 100));
+        Slice fingerprint = Slice.of(new Fingerprints().of(attemptWithEverything()));
         messages.put("resolveAnAttempt", new ToGateway.Resolve(3, ID, 2, fingerprint));
         messages.put("probe", new ToGateway.Probe(128));
         messages.put("renew", new ToGateway.Renew("newer"));

@@ -129,7 +129,7 @@ final class ScriptedLeader {
     /** Returns the name by which groups know an attempt. Their part of it has its digest already. */
     AttemptId idOf(Attempt attempt) {
         return AttemptId.of(
-                attempt.digest() != 0 ? attempt : attempt.withDigest(new Digests(scene.catalog).of(attempt, 0)));
+                attempt.digest() != 0 ? attempt : attempt.withDigest(new Digests(scene.catalog).of(attempt)));
     }
 
     void tell(ToLane message) {

@@ -2,7 +2,7 @@ package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -18,14 +18,15 @@ final class AttemptCheck {
     /**
      * Returns why the attempt must be refused, or null.
      *
+     * @param shares is given the share of each part
      * @throws MalformedException if no working client could have sent it
      */
-    static @Nullable Problem problemWith(ToGateway.Submit submit, int bytes, Caller caller, Routes routes) {
+    static @Nullable Problem problemWith(
+            ToGateway.Submit submit, int bytes, Caller caller, Routes routes, OpenShare[] shares) {
         Attempt attempt = submit.attempt();
         if (bytes > Attempt.MAX_BYTES) {
             return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
         }
-        attempt.check();
         ByteReader.require(submit.label().length() <= ToGateway.Submit.MAX_LABEL_CHARS, "a label is too long");
         ByteReader.require(
                 submit.groups().isEmpty()
@@ -43,12 +44,14 @@ final class AttemptCheck {
         if (!caller.identity().owns(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         }
-        for (Part part : attempt.parts()) {
-            OpenShare share = caller.share(part.share());
+        EncodedParts parts = EncodedParts.of(attempt.parts());
+        for (int part = 0; part < shares.length; part++) {
+            OpenShare share = caller.share(parts.share(part));
             if (share == null) {
-                return new Problem(Code.INVALID, "share " + part.share() + " is not open in this session");
+                return new Problem(Code.INVALID, "share " + parts.share(part) + " is not open in this session");
             }
-            if (!share.writable() && !part.writes().isEmpty()) {
+            shares[part] = share;
+            if (!share.writable() && parts.writes(part)) {
                 return new Problem(
                         Code.FORBIDDEN,
                         "the token grants no write right on " + share.entry().name());

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Fingerprints;
@@ -19,23 +18,23 @@ public final class Digests {
     private final Catalog catalog;
     private final Fingerprints fingerprints = new Fingerprints();
     private final MessageDigest hash = Fingerprints.sha256();
+    private final ByteBuffer secretBytes = ByteBuffer.allocate(2 * Long.BYTES);
 
     public Digests(Catalog catalog) {
         this.catalog = catalog;
     }
 
-    /** Takes an attempt that came in so many bytes. */
-    public int of(Attempt attempt, int bytes) {
-        return of(Slice.of(fingerprints.of(attempt, bytes)));
+    public int of(Attempt attempt) {
+        return of(Slice.of(fingerprints.of(attempt)));
     }
 
     int of(Slice fingerprint) {
         var secret =
                 Objects.requireNonNull(catalog.secret(), "a gateway has sessions only once it has found its cluster");
-        hash.update(new ByteWriter(2 * Long.BYTES)
-                .writeLong(secret.high())
-                .writeLong(secret.low())
-                .toArray());
+        hash.update(secretBytes
+                .putLong(0, secret.high())
+                .putLong(Long.BYTES, secret.low())
+                .array());
         hash.update(fingerprint.array(), fingerprint.offset(), fingerprint.length());
         return ByteBuffer.wrap(hash.digest()).getInt();
     }

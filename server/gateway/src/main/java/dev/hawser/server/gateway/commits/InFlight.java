@@ -3,10 +3,10 @@ package dev.hawser.server.gateway.commits;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
@@ -22,8 +22,6 @@ final class InFlight {
 
     /** A large attempt is given the time that it would take at this many bytes in a microsecond. */
     private static final int SLOWEST_BYTES_PER_MICRO = 8;
-
-    private static final int RECHECK_BYTES = 256;
 
     final AttemptId id;
     final boolean writes;
@@ -65,10 +63,10 @@ final class InFlight {
 
     boolean rechecking;
 
-    InFlight(Attempt attempt, int bytes, Committer from, List<Integer> groups, Runnable afterVerdict) {
-        this.id = AttemptId.of(attempt);
-        this.writes = !attempt.writesNothing();
-        this.bytes = bytes;
+    InFlight(AttemptId id, EncodedParts parts, Committer from, List<Integer> groups, Runnable afterVerdict) {
+        this.id = id;
+        this.writes = !parts.writeNothing();
+        this.bytes = parts.heldBytes();
         this.from = from;
         this.afterVerdict = afterVerdict;
         this.groups = groups;
@@ -129,8 +127,7 @@ final class InFlight {
             boolean known = request.group == denier ? reason != Denial.Reason.TOO_MUCH_WORK : othersAgree;
             ToGroup.Recheck reads = reason.restsOnReads() && !known ? request.recheck(lane, denier) : null;
             if (reads != null) {
-                var recheck = Encoded.of(reads, RECHECK_BYTES);
-                rechecks.add(new Request(request.group, request.load, request.bookmarks, recheck));
+                rechecks.add(new Request(request.group, request.load, request.bookmarks, reads));
             }
         }
         return rechecks;
@@ -149,14 +146,14 @@ final class InFlight {
         final int group;
         final GroupLoad load;
         private final List<Bookmark> bookmarks;
-        private final Encoded message;
+        private final ToGroup message;
         boolean awaited;
         private int sendings;
         private long askedAtMicros;
         private long sentAtMicros;
         private long repeatMicros;
 
-        Request(int group, GroupLoad load, List<Bookmark> bookmarks, Encoded message) {
+        Request(int group, GroupLoad load, List<Bookmark> bookmarks, ToGroup message) {
             this.group = group;
             this.load = load;
             this.bookmarks = bookmarks;
@@ -165,24 +162,24 @@ final class InFlight {
 
         /** Returns the question about the attempt's reads in this group, or null if it has none. */
         private ToGroup.@Nullable Recheck recheck(int lane, int denier) {
-            ToGroup asked = ToGroup.read(message.bytes().reader());
-            Attempt whole =
-                    asked instanceof ToGroup.Check check ? check.attempt() : ((ToGroup.Validate) asked).attempt();
+            var asked = (ToGroup.AboutAttempt) message;
+            Attempt whole = asked.attempt();
             List<Part> parts = whole.parts().stream()
                     .filter(part -> !part.reads().isEmpty())
                     .map(part -> new Part(part.share(), part.reads(), List.of(), List.of()))
                     .toList();
-            List<Integer> movedIn =
-                    asked instanceof ToGroup.Check check ? check.movedIn() : ((ToGroup.Validate) asked).movedIn();
+            if (parts.isEmpty()) {
+                return null;
+            }
             var reads = new Attempt(
                     whole.id(),
                     whole.number(),
                     whole.rank(),
                     whole.snapshot(),
                     Acknowledgement.NONE,
-                    parts,
+                    EncodedParts.of(parts),
                     whole.digest());
-            return parts.isEmpty() ? null : new ToGroup.Recheck(lane, denier, reads, movedIn);
+            return new ToGroup.Recheck(lane, denier, reads, asked.movedIn());
         }
 
         /** Sends it to a leader that has not had it. */
@@ -203,10 +200,14 @@ final class InFlight {
                     load.hasAnsweredSince(sentAtMicros) ? routes.silence().resendMicros() : repeatMicros;
             // Repeating what merely waits in a busy leader's queue would add to the load that made it wait.
             long patienceMicros = Math.max(backOffMicros, Math.min(3 * load.usualMicros(), mostMicros));
-            long transferMicros = (long) sendings * message.bytes().length() / SLOWEST_BYTES_PER_MICRO;
+            int bytes = message instanceof ToGroup.AboutAttempt about
+                            && about.attempt().parts() instanceof EncodedParts parts
+                    ? parts.encoded().length()
+                    : 0;
+            long transferMicros = (long) sendings * bytes / SLOWEST_BYTES_PER_MICRO;
             if (awaited
                     && nowMicros - sentAtMicros >= patienceMicros + transferMicros
-                    && !routes.mayBeOnItsWay(group, message.bytes().length(), nowMicros - sentAtMicros)) {
+                    && !routes.mayBeOnItsWay(group, bytes, nowMicros - sentAtMicros)) {
                 repeatMicros = Math.min(2 * repeatMicros, mostMicros);
                 send(routes, nowMicros);
             }

@@ -1,13 +1,12 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.Write;
-import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Caller;
-import dev.hawser.server.gateway.lane.Encoded;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.peers.AttemptId;
@@ -17,7 +16,7 @@ import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * An attempt divided among the groups that it touches, and the message that each of them gets.
@@ -30,31 +29,29 @@ import java.util.Objects;
  * say which shares it covers, so a late yes to a copy that was split in another way would pass reads that nobody has checked.
  */
 final class Split {
-    private static final int ENVELOPE_BYTES = 32;
-
     private final Attempt whole;
+    private final EncodedParts parts;
     private final Author author;
+    private final OpenShare[] shares;
     private final int[] groupOfPart;
-    private final int[] firstGroupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
     private final List<OpenShare> misplaced = new ArrayList<>(0);
     private boolean usesShareOnlyReadable;
     private boolean readsDoubtfulCopy;
 
-    /** Takes an attempt all of whose shares the caller has open. */
-    Split(Caller caller, ToGateway.Submit submit, int digest) {
+    /** Takes an attempt with the share of each of its parts. */
+    Split(Caller caller, ToGateway.Submit submit, int digest, OpenShare[] shares) {
+        this.shares = shares;
         whole = submit.attempt().withDigest(digest);
+        parts = EncodedParts.of(whole.parts());
         author = new Author(caller.identity().name(), submit.label());
-        groupOfPart = new int[whole.parts().size()];
-        firstGroupOfPart = new int[groupOfPart.length];
-        for (int i = 0; i < groupOfPart.length; i++) {
-            OpenShare share =
-                    Objects.requireNonNull(caller.share(whole.parts().get(i).share()));
+        groupOfPart = new int[shares.length];
+        for (int i = 0; i < shares.length; i++) {
+            OpenShare share = shares[i];
             usesShareOnlyReadable |= !share.writable();
-            readsDoubtfulCopy |= !whole.parts().get(i).reads().isEmpty() && caller.isInDoubt(share, whole.snapshot());
+            readsDoubtfulCopy |= parts.reads(i) && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
-            firstGroupOfPart[i] = share.entry().firstGroup();
-            groupOfPart[i] = named == 0 ? firstGroupOfPart[i] : named;
+            groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
             if (groupOfPart[i] != share.group()) {
                 misplaced.add(share);
             }
@@ -73,7 +70,7 @@ final class Split {
      */
     int addWitnessIfNeeded(Catalog catalog) {
         int youngest = groups.get(groups.size() - 1);
-        if (groups.get(0) == Findings.WITNESS || whole.writesNothing()) {
+        if (groups.get(0) == Findings.WITNESS || parts.writeNothing()) {
             return 0;
         }
         if (youngest > catalog.groupCount()) {
@@ -108,64 +105,61 @@ final class Split {
     }
 
     boolean isWithdrawn() {
-        return (readsDoubtfulCopy || !misplaced.isEmpty()) && !whole.writesNothing();
+        return (readsDoubtfulCopy || !misplaced.isEmpty()) && !parts.writeNothing();
     }
 
-    /** Returns the message for each of the {@link #groups}, of an attempt that came in so many bytes. */
-    List<Encoded> messages(int lane, long rank, TimeRounds.Learned after, int bytes) {
-        boolean readOnly = whole.writesNothing();
+    /** Returns the message for one of the {@link #groups}. */
+    ToGroup messageFor(int group, int lane, long rank, TimeRounds.Learned after) {
         if (isWithdrawn()) {
-            var withdraw = new ToGroup.Withdraw(lane, AttemptId.of(whole));
-            return Collections.nCopies(groups.size(), Encoded.of(withdraw, ENVELOPE_BYTES));
+            return new ToGroup.Withdraw(lane, AttemptId.of(whole));
         }
-        int lastVoter = lastVoter();
-        List<Encoded> messages = new ArrayList<>(groups.size());
-        for (int group : groups) {
-            List<Part> parts = groups.size() == 1 ? whole.parts() : withMentions(group);
-            // No view need have waited for a mere witness, so the snapshot may lie beyond all its times.
-            long snapshot = parts.stream().allMatch(Part::isEmpty) && groups.size() > 1 ? 0 : whole.snapshot();
-            var own = new Attempt(
-                    whole.id(), whole.number(), rank, snapshot, whole.acknowledgement(), parts, whole.digest());
-            Message message = readOnly
-                    ? new ToGroup.Check(lane, own, movedInto(group))
-                    : new ToGroup.Validate(
-                            lane,
-                            groups,
-                            own,
-                            group == lastVoter,
-                            movedInto(group),
-                            after.time(),
-                            after.storeSet(),
-                            author);
-            messages.add(Encoded.of(message, bytes + ENVELOPE_BYTES));
+        boolean isAlone = groups.size() == 1;
+        // No view need have waited for a mere witness, so the snapshot may lie beyond all its times.
+        long snapshot = isAlone || hasWorkFor(group) ? whole.snapshot() : 0;
+        List<Part> ownParts = isAlone ? parts : withMentions(group);
+        var own = new Attempt(
+                whole.id(), whole.number(), rank, snapshot, whole.acknowledgement(), ownParts, whole.digest());
+        if (parts.writeNothing()) {
+            return new ToGroup.Check(lane, own, movedInto(group));
         }
-        return messages;
+        return new ToGroup.Validate(
+                lane, groups, own, group == lastVoter(), movedInto(group), after.time(), after.storeSet(), author);
+    }
+
+    private boolean hasWorkFor(int group) {
+        return IntStream.range(0, shares.length).anyMatch(part -> isWorkFor(part, group));
+    }
+
+    private boolean isWorkFor(int part, int group) {
+        return groupOfPart[part] == group && !parts.isEmpty(part);
     }
 
     /** Returns the shares that the attempt uses in the group, and that were created in another. */
     private List<Integer> movedInto(int group) {
-        List<Integer> shares = new ArrayList<>(0);
-        for (int i = 0; i < groupOfPart.length; i++) {
-            Part part = whole.parts().get(i);
-            if (groupOfPart[i] == group && firstGroupOfPart[i] != group && !part.isEmpty()) {
-                shares.add(part.share());
+        List<Integer> moved = new ArrayList<>(0);
+        for (int i = 0; i < shares.length; i++) {
+            if (isWorkFor(i, group) && shares[i].entry().firstGroup() != group) {
+                moved.add(parts.share(i));
             }
         }
-        return shares;
+        return moved;
     }
 
     /** Returns the group's parts, and a mention of each share that is written elsewhere, for its doubts to name. */
     private List<Part> withMentions(int group) {
-        List<Part> parts = new ArrayList<>(groupOfPart.length);
-        for (int i = 0; i < groupOfPart.length; i++) {
-            Part part = whole.parts().get(i);
-            if (groupOfPart[i] == group && !part.isEmpty()) {
-                parts.add(part);
-            } else if (!part.writes().isEmpty()) {
-                parts.add(Part.mentionOf(part.share()));
+        int count = 0;
+        for (int i = 0; i < shares.length; i++) {
+            count += isWorkFor(i, group) || parts.writes(i) ? 1 : 0;
+        }
+        ByteWriter out = new ByteWriter().writeVarint(count);
+        for (int i = 0; i < shares.length; i++) {
+            if (isWorkFor(i, group)) {
+                parts.write(i, out);
+            } else if (parts.writes(i)) {
+                Part.mentionOf(parts.share(i)).write(out);
             }
         }
-        return parts;
+        return count == 0 ? List.of() : EncodedParts.read(out.toSlice().reader());
     }
 
     /**
@@ -175,10 +169,8 @@ final class Split {
     private int lastVoter() {
         int lowest = 0;
         for (int i = 0; groups.size() > 1 && i < groupOfPart.length; i++) {
-            for (Write write : whole.parts().get(i).writes()) {
-                if (write.changesAnOrder() && (lowest == 0 || groupOfPart[i] < lowest)) {
-                    lowest = groupOfPart[i];
-                }
+            if (parts.changesAnOrder(i) && (lowest == 0 || groupOfPart[i] < lowest)) {
+                lowest = groupOfPart[i];
             }
         }
         return lowest;

@@ -1,9 +1,8 @@
 package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
@@ -32,18 +31,16 @@ final class FullHeaps {
 
     @Nullable
     Problem problemWith(Attempt attempt, Identity identity) {
-        if (attempt.heldBytes() > roomForOneCommit()) {
+        EncodedParts parts = EncodedParts.of(attempt.parts());
+        if (parts.heldBytes() > roomForOneCommit()) {
             return ToProcess.CommitLimit.EXCEEDED;
         }
         Heap.Level level = heap.clusterLevel();
-        if (!level.isAtLeast(Heap.Level.OVERFULL) || attempt.writesNothing()) {
+        if (!level.isAtLeast(Heap.Level.OVERFULL) || parts.writeNothing()) {
             return null;
         }
-        boolean onlyDeletes = attempt.parts().stream()
-                .flatMap(part -> part.writes().stream())
-                .allMatch(write -> write instanceof Change.Delete || write instanceof Write.Unplace);
         Heap.Level stopsDeletes = identity.isAdmin() ? Heap.Level.ONLY_RESOLVES : Heap.Level.EXHAUSTED;
-        return onlyDeletes && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
+        return parts.onlyDelete() && !level.isAtLeast(stopsDeletes) ? null : NO_ROOM;
     }
 
     /**

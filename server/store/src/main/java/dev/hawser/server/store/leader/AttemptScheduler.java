@@ -2,7 +2,6 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
@@ -81,17 +80,16 @@ final class AttemptScheduler {
     }
 
     void onValidate(Mailbox lane, ToGroup.Validate message) {
-        Request known = unanswered.get(AttemptId.of(message.attempt()));
+        var request =
+                new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
+        Request known = unanswered.get(request.id);
         if (known != null) {
             known.addLane(lane);
         } else if (message.storeSet() < oldestStoreSet()) {
             // Its round may have missed a commit. The vote names the version, so the lane catches up before the rerun.
-            TxId id = message.attempt().id();
-            turns.leave(id, turns.requestOf(id));
-            turnBack(lane, AttemptId.of(message.attempt()), Denial.Reason.ABANDONED);
-        } else if (tryHold(message.attempt())) {
-            var request =
-                    new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
+            turns.leave(request.id.id(), request.turnRequest);
+            turnBack(lane, request.id, Denial.Reason.ABANDONED);
+        } else if (tryHold(request.attempt, request.heldBytes)) {
             unanswered.put(request.id, request);
             context.trace().enter(request.id.id(), Trace.Stage.LEADER_ADMISSION);
             if (message.votesLast() && state.voteOn(request.id) == null) {
@@ -176,7 +174,7 @@ final class AttemptScheduler {
     }
 
     private void check(Check check, Attempt attempt, List<Integer> movedIn, Consumer<Vote> answer) {
-        if (unchecked.containsKey(check) || !tryHold(attempt)) {
+        if (unchecked.containsKey(check) || !tryHold(attempt, attempt.heldBytes())) {
             return;
         }
         unchecked.put(check, attempt);
@@ -229,18 +227,22 @@ final class AttemptScheduler {
     }
 
     void stop() {
-        unanswered.values().forEach(request -> release(request.attempt));
+        unanswered.values().forEach(this::release);
         unchecked.values().forEach(this::release);
     }
 
     /** Takes memory for the attempt, if there is any. One that finds none is dropped, and its lane repeats it. */
-    private boolean tryHold(Attempt attempt) {
+    private boolean tryHold(Attempt attempt, int heldBytes) {
         return !batcher.isFull()
-                && context.memory().tryTakeAdmitted(attempt.id().owner(), attempt.heldBytes());
+                && context.memory().tryTakeAdmitted(attempt.id().owner(), heldBytes);
     }
 
     private void release(Attempt attempt) {
         context.memory().giveBack(attempt.id().owner(), attempt.heldBytes());
+    }
+
+    private void release(Request request) {
+        context.memory().giveBack(request.id.id().owner(), request.heldBytes);
     }
 
     private void admit(Request request) {
@@ -329,7 +331,7 @@ final class AttemptScheduler {
     private void answer(Request request, Vote vote) {
         context.trace().leave(request.id.id());
         unanswered.remove(request.id);
-        release(request.attempt);
+        release(request);
         if (request.hasPartners()) {
             exchange.onOwnVote(request.id, request.groups, vote);
         }
@@ -353,6 +355,7 @@ final class AttemptScheduler {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
+        final int heldBytes;
         final Author author;
         final List<Integer> movedIn;
         /** It must get a later time than this. */
@@ -362,7 +365,7 @@ final class AttemptScheduler {
         final int turnRequest;
 
         /** All that have asked. The last to ask may be one that the process has left. */
-        final List<Mailbox> lanes = new ArrayList<>(1);
+        List<Mailbox> lanes;
 
         long waitingSinceMicros;
 
@@ -375,7 +378,7 @@ final class AttemptScheduler {
 
         Request(Mailbox lane, ToGroup.Validate message, int turnRequest, long arrivedAtMicros) {
             this.turnRequest = turnRequest;
-            lanes.add(lane);
+            lanes = List.of(lane);
             this.groups = message.groups();
             this.attempt = message.attempt();
             this.author = message.author();
@@ -383,10 +386,12 @@ final class AttemptScheduler {
             this.after = message.after();
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
+            heldBytes = attempt.heldBytes();
         }
 
         void addLane(Mailbox lane) {
             if (!lanes.contains(lane)) {
+                lanes = new ArrayList<>(lanes);
                 lanes.add(lane);
             }
         }
