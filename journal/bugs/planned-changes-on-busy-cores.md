@@ -20,7 +20,7 @@ A leader that is stopped or drained passes such servers over if there is another
 
 **Cost.** The heartbeat has one more number. While a store stays short of time, the leads that are meant for it stay where they are, and `status --wait` goes on waiting.
 
-**Test.** In `BackToNormalTest`, `aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls` and `aRestartedStoreGetsItsLeadBackOnlyOnceItHasProcessorTime` fail without the fix. `aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp` is expected to fail, and so is `SlowLeaderTest.norForAMoment`, in which the same brake costs one second a fifth of its commits.
+**Test.** In `BackToNormalTest`, `aNewStoreThatIsShortOfProcessorTimeIsGivenNoLeadThatFailsCalls` and `aRestartedStoreGetsItsLeadBackOnlyOnceItHasProcessorTime` fail without the fix. `aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp` is expected to fail. In `SlowLeaderTest.norForAMoment` the same brake used to cost one second a fifth of its commits. That passes since [eight appends may be in flight, and checkpoints are further apart](../one-log/transport.md).
 
 **Review.** A tester read the change, and found on real processes that it also held back the handover from a leader that had been found slow. Two of three stores shared a core with 14 busy programs, and the links of the third were delayed by 75 ms. In both of two runs it kept its lead for the whole minute, at 5 commits a second. Before the change it gave the lead up within 11 s, and the rate was 19. No call failed. A drain beside a starved store gave no verdict, as that store was too starved to answer.
 

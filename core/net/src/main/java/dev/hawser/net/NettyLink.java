@@ -1,6 +1,7 @@
 package dev.hawser.net;
 
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.channel.Failures;
 import dev.hawser.net.channel.Framing;
@@ -37,6 +38,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private @Nullable Channel channel;
     private @Nullable LongConsumer onUnsentBytes;
     private Object holder = "nobody yet";
+    private long reportedBytes;
     private boolean reading = true;
     private boolean congested;
     private boolean closed;
@@ -80,6 +82,15 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
             breakOff("the other end does not read what is sent");
         } else if (onUnsentBytes != null && channel != null && !channel.isWritable()) {
+            reportUnsentBytes();
+        }
+    }
+
+    @Override
+    public void sendLent(Slice message) {
+        if (!outbox.tryWriteNow(message)) {
+            Link.super.sendLent(message);
+        } else if (reportedBytes > 0 || !outbox.isKnownEmpty()) {
             reportUnsentBytes();
         }
     }
@@ -155,7 +166,8 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private void reportUnsentBytes() {
         if (onUnsentBytes != null && channel != null) {
             ChannelOutboundBuffer written = channel.unsafe().outboundBuffer();
-            onUnsentBytes.accept(outbox.heldBytes() + (written == null ? 0 : written.totalPendingWriteBytes()));
+            reportedBytes = outbox.heldBytes() + (written == null ? 0 : written.totalPendingWriteBytes());
+            onUnsentBytes.accept(reportedBytes);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Link;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -10,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -66,6 +68,34 @@ class NettyLinkTest {
             }
         }
         assertThat(heard.take()).isEqualTo("closed by the other end");
+    }
+
+    @Test
+    void lentMessagesKeepTheirOrderAndBytesWhileTheSocketFillsAndDrains() throws Exception {
+        Link link = dial("127.0.0.1:" + gateway.getLocalPort());
+        var written = new Random(1);
+        var expected = new Random(1);
+        byte[] lent = new byte[70_000];
+        try (Socket socket = gateway.accept()) {
+            var in = new DataInputStream(socket.getInputStream());
+            in.skipNBytes(4);
+            for (int length : new int[] {4_001, 65_532, 65_533, 30_000}) {
+                int count = onLoop(() -> {
+                    int sent = 0;
+                    for (; !link.isCongested(); sent++) {
+                        written.nextBytes(lent);
+                        link.sendLent(new Slice(lent, 3, length));
+                    }
+                    return sent;
+                });
+                byte[] source = new byte[lent.length];
+                for (int i = 0; i < count; i++) {
+                    expected.nextBytes(source);
+                    assertThat(in.readNBytes(in.readInt())).isEqualTo(Arrays.copyOfRange(source, 3, 3 + length));
+                }
+                assertThat(heard.take()).isEqualTo("drained");
+            }
+        }
     }
 
     @Test

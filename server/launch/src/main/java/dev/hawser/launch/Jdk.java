@@ -13,8 +13,15 @@ import java.util.stream.Stream;
 public record Jdk(Path home, int version) {
     static final String ZGC = "-XX:+UseZGC";
 
-    /** It has one generation, because the generational mode of JDK 25 crashes now and then. See {@code journal/collector.md}. */
-    static final List<String> SHENANDOAH = List.of("-XX:+UseShenandoahGC", "-XX:+UseCompactObjectHeaders");
+    /**
+     * It has one generation, because the generational mode of JDK 25 crashes now and then. See {@code journal/collector.md}. Its control
+     * thread would wake a thousand times a second, which costs an idle server about as much as all else that it does.
+     */
+    static final List<String> SHENANDOAH = List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:ShenandoahControlIntervalMin=10");
 
     private static final Pattern VERSION = Pattern.compile("^JAVA_VERSION=\"(\\d+)", Pattern.MULTILINE);
 

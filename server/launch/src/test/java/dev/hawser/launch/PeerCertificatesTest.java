@@ -137,7 +137,7 @@ class PeerCertificatesTest {
         socket.connect(Addresses.resolve(address));
         var greeting =
                 ByteBuffer.allocate(47).putInt(Preamble.PEER.magic()).putInt(35).putInt(-1);
-        greeting.putInt(5)
+        greeting.putInt(6)
                 .putLong(0)
                 .putInt(2)
                 .putLong(7)

@@ -14,6 +14,12 @@ public interface Replica {
      */
     void propose(byte[] command);
 
+    /**
+     * Says whether a leader tells its followers of each commit at once, for the rest of its term. That costs a message to each, and pays
+     * while they feed gateways. Otherwise the next append tells them, or a notice after {@link ReplicationSettings#commitNoticeMicros}.
+     */
+    void announceCommits(boolean atOnce);
+
     /** Asks a leader to pass leadership on. It does nothing unless that replica is a voter and has caught up. */
     void handOver(int server);
 

@@ -8,7 +8,9 @@ import dev.hawser.replication.harness.MemoryDisk;
 import dev.hawser.replication.harness.Network;
 import dev.hawser.replication.harness.Node;
 import dev.hawser.replication.message.Message;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CheckpointingTest {
@@ -126,6 +128,26 @@ class CheckpointingTest {
         }
 
         assertThat(cluster.node(3).ledger().installs()).isPositive();
+    }
+
+    @Test
+    void aQuickLogIsCheckpointedLessOftenIfTheHeapHasRoom() {
+        int withoutRoom = checkpointsOfAQuickLog(16 << 10);
+
+        assertThat(checkpointsOfAQuickLog(128 << 10)).isBetween(1_000 * 500 / (80 << 10), withoutRoom / 2);
+    }
+
+    private static int checkpointsOfAQuickLog(long roomBytes) {
+        var cluster = new Cluster(
+                        1, 1, 1, 1, new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 16 << 10, 10_000, 40 << 10))
+                .start();
+        cluster.node(1).ledger().withRoomForLog(roomBytes);
+        Set<String> names = new HashSet<>();
+        for (int i = 0; i < 1_000; i++) {
+            cluster.commit(0, 1, 500);
+            names.addAll(cluster.node(1).disk().namesLike(CHECKPOINTS));
+        }
+        return names.size();
     }
 
     @Test

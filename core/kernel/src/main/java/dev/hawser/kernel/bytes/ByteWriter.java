@@ -175,8 +175,13 @@ public final class ByteWriter {
 
     /** Starts again, in the same array unless that is large. This spoils whatever has been taken from this writer without copying. */
     public ByteWriter clear() {
+        return clear(MAX_KEPT_BYTES);
+    }
+
+    /** Starts again likewise, in the same array unless that is larger than this. */
+    public ByteWriter clear(int maxKeptBytes) {
         size = 0;
-        if (array.length > MAX_KEPT_BYTES) {
+        if (array.length > maxKeptBytes) {
             array = new byte[FIRST_BYTES];
         }
         return this;

@@ -1,5 +1,8 @@
 package dev.hawser.kernel.runtime;
 
+import dev.hawser.kernel.bytes.Slice;
+import java.util.Arrays;
+
 /**
  * A connection between a process and a gateway. It carries whole messages in order until it closes. A link belongs to
  * one loop: its methods are called there, and so is its listener, though never from within one of its methods.
@@ -7,6 +10,11 @@ package dev.hawser.kernel.runtime;
 public interface Link {
     /** Queues a message, which the caller must not change afterwards. A closed link drops it. */
     void send(byte[] message);
+
+    /** Sends a message whose array the caller goes on using. It may be written within the call, so it shares a packet with no later one. */
+    default void sendLent(Slice message) {
+        send(Arrays.copyOfRange(message.array(), message.offset(), message.offset() + message.length()));
+    }
 
     /** Tells whether enough is queued that the sender should wait for {@link Listener#onDrained}. */
     boolean isCongested();

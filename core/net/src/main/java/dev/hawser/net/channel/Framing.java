@@ -7,11 +7,11 @@ import java.nio.charset.StandardCharsets;
 /** How messages are told apart on a channel. Numbers are big-endian. */
 public enum Framing {
     /** Each message follows its four-byte length. */
-    LENGTH(Integer.BYTES),
+    LENGTH(Integer.BYTES, 64 << 10),
     /** Each message follows its four-byte length and a four-byte tag, and is read as a {@link Tagged}. */
-    LENGTH_AND_TAG(2 * Integer.BYTES),
+    LENGTH_AND_TAG(2 * Integer.BYTES, 256 << 10),
     /** The pipeline takes whole messages as arrays and frames them itself. */
-    NONE(0);
+    NONE(0, 64 << 10);
 
     /** Set in a length, marks the last words of a server that turns the connection away: a reason in UTF-8. */
     static final int REFUSAL_BIT = 1 << 31;
@@ -20,8 +20,16 @@ public enum Framing {
 
     private final int headerBytes;
 
-    Framing(int headerBytes) {
+    private final int chunkBytes;
+
+    Framing(int headerBytes, int chunkBytes) {
         this.headerBytes = headerBytes;
+        this.chunkBytes = chunkBytes;
+    }
+
+    /** Returns the most that one write takes. Servers get more than clients, thousands of whom may each pin a chunk by not reading. */
+    int chunkBytes() {
+        return chunkBytes;
     }
 
     int headerBytes() {

@@ -17,6 +17,8 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
 
     /** So little is not worth dropping, and may be the start of a goodbye whose end TLS still holds. */
     private static final int SMALL_BYTES = 4 << 10;
+    /** A server's claim is believed this far, so that an append is read into one array. Its greeting is held to a lower limit. */
+    private static final int TRUSTED_BYTES = 1 << 20;
 
     private final Framing framing;
     private final int maxBytes;
@@ -95,7 +97,9 @@ public final class MessageDecoder extends ChannelInboundHandlerAdapter {
     private boolean readBody(ByteBuf in) {
         int arrived = Math.min(in.readableBytes(), length - filled);
         if (filled + arrived > body.length) {
-            body = Arrays.copyOf(body, Math.min(length, Math.max(filled + arrived, 2 * body.length)));
+            int leastBytes = framing == Framing.LENGTH_AND_TAG ? TRUSTED_BYTES : 0;
+            body = Arrays.copyOf(
+                    body, Math.min(length, Math.max(Math.max(filled + arrived, leastBytes), 2 * body.length)));
         }
         in.readBytes(body, filled, arrived);
         filled += arrived;

@@ -1,5 +1,6 @@
 package dev.hawser.net.channel;
 
+import dev.hawser.kernel.bytes.Slice;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -14,16 +15,21 @@ import org.jspecify.annotations.Nullable;
  * So a slow reader pins a chunk or two of native memory, and an array sent to many readers is held once.
  */
 public final class Outbox {
-    private static final int CHUNK_BYTES = 64 << 10;
-    private static final int MAX_CHUNKS_PER_FLUSH = 16;
+    public static final byte[] NO_TAIL = {};
+
+    private static final int MAX_BYTES_PER_FLUSH = 1 << 20;
     private static final int OVERHEAD_BYTES_PER_MESSAGE = 48;
+
+    /** An array to be sent. The first one of a message follows the header, and has the length of the whole message. */
+    private record Piece(boolean isFirst, int length, int tag, byte[] bytes) {}
 
     private final Executor loop;
     private final Framing framing;
     private final Runnable afterFlush;
     private final Runnable postedFlush = this::runPostedFlush;
-    private final ArrayDeque<Tagged> queue = new ArrayDeque<>();
+    private final ArrayDeque<Piece> queue = new ArrayDeque<>();
     private @Nullable Channel channel;
+    private @Nullable DirectWriter direct;
     private long queuedBytes;
     private boolean flushPosted;
     private boolean headStarted;
@@ -42,9 +48,40 @@ public final class Outbox {
     }
 
     public void add(int tag, byte[] message) {
-        queue.add(new Tagged(tag, message));
-        queuedBytes += framing.headerBytes() + message.length;
+        add(tag, message, NO_TAIL);
+    }
+
+    /** Adds one message that is made of two arrays. Without a framing, the tail must be empty. */
+    public void add(int tag, byte[] head, byte[] tail) {
+        queue.add(new Piece(true, head.length + tail.length, tag, head));
+        if (tail.length > 0) {
+            queue.add(new Piece(false, 0, tag, tail));
+        }
+        queuedBytes += framing.headerBytes() + head.length + tail.length;
         flushSoon();
+    }
+
+    /** Writes a message within the call, and keeps nothing of its array. It tells whether it could: no other message may be waiting. */
+    public boolean tryWriteNow(Slice message) {
+        int size = framing.headerBytes() + message.length();
+        if (queuedBytes > 0 || channel == null || framing != Framing.LENGTH || size > framing.chunkBytes()) {
+            return false;
+        }
+        if (direct != null) {
+            return direct.tryWrite(message);
+        }
+        boolean hasRoom = channel.isWritable();
+        if (hasRoom) {
+            ByteBuf buffer = channel.alloc().ioBuffer(size).writeInt(message.length());
+            channel.writeAndFlush(
+                    buffer.writeBytes(message.array(), message.offset(), message.length()), channel.voidPromise());
+        }
+        return hasRoom;
+    }
+
+    /** Tells whether all that was added is known to be with the socket. */
+    public boolean isKnownEmpty() {
+        return queuedBytes == 0 && direct != null && !direct.channelMayHoldBytes();
     }
 
     public long queuedBytes() {
@@ -59,12 +96,14 @@ public final class Outbox {
     /** Starts sending. Until now messages have only been queued. */
     public void sendTo(Channel channel) {
         this.channel = channel;
+        direct = framing == Framing.LENGTH ? Sockets.directWriter(channel) : null;
         flushSoon();
     }
 
     /** Drops the messages and forgets the channel. */
     public void clear() {
         channel = null;
+        direct = null;
         queue.clear();
         queuedBytes = 0;
         headStarted = false;
@@ -87,13 +126,16 @@ public final class Outbox {
 
     /** Writes what the channel takes without waiting, up to a limit that lets other channels have their turn. */
     public void flush() {
-        for (int chunks = 0; chunks < MAX_CHUNKS_PER_FLUSH; chunks++) {
+        for (int bytes = 0; bytes < MAX_BYTES_PER_FLUSH; bytes += framing.chunkBytes()) {
             if (queue.isEmpty() || channel == null || !channel.isWritable()) {
                 return;
             }
             if (framing == Framing.NONE) {
                 writeWholeMessages(channel);
             } else {
+                if (direct != null) {
+                    direct.notePipelineWrite();
+                }
                 channel.writeAndFlush(nextChunk(channel.alloc()), channel.voidPromise());
             }
         }
@@ -101,7 +143,7 @@ public final class Outbox {
 
     private void writeWholeMessages(Channel to) {
         while (!queue.isEmpty() && to.isWritable()) {
-            byte[] message = queue.remove().message();
+            byte[] message = queue.remove().bytes();
             queuedBytes -= message.length;
             to.write(message, to.voidPromise());
         }
@@ -109,17 +151,20 @@ public final class Outbox {
     }
 
     private ByteBuf nextChunk(ByteBufAllocator allocator) {
-        int size = (int) Math.min(queuedBytes, CHUNK_BYTES);
+        int size = (int) Math.min(queuedBytes, framing.chunkBytes());
         ByteBuf chunk = allocator.ioBuffer(size);
-        while (!queue.isEmpty() && (headStarted || size - chunk.writerIndex() >= framing.headerBytes())) {
-            Tagged head = queue.element();
-            if (!headStarted) {
+        while (!queue.isEmpty()) {
+            Piece head = queue.element();
+            if (!headStarted && head.isFirst()) {
+                if (size - chunk.writerIndex() < framing.headerBytes()) {
+                    break;
+                }
                 writeHeader(head, chunk);
             }
-            int taken = Math.min(head.message().length - headSentBytes, size - chunk.writerIndex());
-            chunk.writeBytes(head.message(), headSentBytes, taken);
+            int taken = Math.min(head.bytes().length - headSentBytes, size - chunk.writerIndex());
+            chunk.writeBytes(head.bytes(), headSentBytes, taken);
             headSentBytes += taken;
-            headStarted = headSentBytes < head.message().length;
+            headStarted = headSentBytes < head.bytes().length;
             if (headStarted) {
                 break;
             }
@@ -130,8 +175,8 @@ public final class Outbox {
         return chunk;
     }
 
-    private void writeHeader(Tagged message, ByteBuf chunk) {
-        chunk.writeInt(message.message().length);
+    private void writeHeader(Piece message, ByteBuf chunk) {
+        chunk.writeInt(message.length());
         if (framing == Framing.LENGTH_AND_TAG) {
             chunk.writeInt(message.tag());
         }

@@ -19,11 +19,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes sockets: with epoll where it is available, as its timers are finer than a millisecond, and else with NIO. */
 public final class Sockets {
@@ -107,6 +109,12 @@ public final class Sockets {
         if (EPOLL && channel instanceof EpollSocketChannel socket) {
             channel.pipeline().addFirst(new SparingAcks(socket, TimeUnit.MICROSECONDS.toNanos(gapMicros)));
         }
+    }
+
+    /** Returns a writer for a channel with a native socket and no TLS, and else null. */
+    static @Nullable DirectWriter directWriter(Channel channel) {
+        boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
+        return EPOLL && isPlain && channel instanceof EpollSocketChannel ? new DirectWriter(channel) : null;
     }
 
     private static boolean hasClass(String name) {

@@ -23,6 +23,11 @@ public record ReplicasMesh(Mesh direct, Paths paths) implements Mesh {
     }
 
     @Override
+    public void send(Mailbox to, byte[] head, byte[] tail) {
+        direct.send(to, head, tail);
+    }
+
+    @Override
     public void sendAhead(Mailbox to, byte[] message) {
         direct.sendAhead(to, message);
     }

@@ -43,6 +43,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public void announceCommits(boolean atOnce) {
+                replica.announceCommits(atOnce);
+            }
+
+            @Override
             public void handOver(int server) {
                 replica.handOver(server);
             }

@@ -37,14 +37,22 @@ public record Entry(int term, long index, Operation operation) {
 
     /** Writes entries with consecutive indexes. */
     public static void writeAll(List<Entry> entries, ByteWriter out) {
+        out.writeRaw(writeAllButTail(entries, out));
+    }
+
+    /** Writes the same, but stops before the command of the last entry, and returns that. It is empty if there is none. */
+    public static byte[] writeAllButTail(List<Entry> entries, ByteWriter out) {
         out.writeVarint(entries.size());
         if (!entries.isEmpty()) {
+            out.reserve(Math.toIntExact(sizeBytes(entries.subList(0, entries.size() - 1))));
             out.writeVarint(entries.get(0).index);
         }
+        byte[] tail = {};
         for (Entry entry : entries) {
-            out.writeVarint(entry.term);
+            out.writeRaw(tail).writeVarint(entry.term);
+            tail = entry.operation instanceof Operation.Part part ? part.bytes() : new byte[0];
             if (entry.operation instanceof Operation.Part part) {
-                out.writeEnum(part.last() ? Kind.LAST_PART : Kind.PART).writeBytes(part.bytes());
+                out.writeEnum(part.last() ? Kind.LAST_PART : Kind.PART).writeVarint(tail.length);
             } else if (entry.operation instanceof Members members) {
                 members.write(out.writeEnum(Kind.MEMBERS));
             } else if (entry.operation instanceof Operation.Admit admit) {
@@ -53,6 +61,7 @@ public record Entry(int term, long index, Operation operation) {
                 out.writeEnum(Kind.NOOP);
             }
         }
+        return tail;
     }
 
     public static List<Entry> readAll(ByteReader in) {

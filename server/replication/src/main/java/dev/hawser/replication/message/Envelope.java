@@ -47,11 +47,16 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
     }
 
     public byte[] encode() {
-        var out = new ByteWriter(64 + bulkBytes());
+        var out = new ByteWriter();
+        return out.writeRaw(writeAllButTail(out)).toArray();
+    }
+
+    /** Writes the envelope up to the command that ends an append, and returns that, so that it can be sent without a copy. */
+    public byte[] writeAllButTail(ByteWriter out) {
         credential.write(out.writeVarint(term).writeLong(incarnation));
         if (message instanceof Message.Append append) {
             append.previous().write(out.writeEnum(Kind.APPEND).writeVarint(append.sequence()));
-            Entry.writeAll(append.entries(), out.writeVarint(append.commitIndex()));
+            return Entry.writeAllButTail(append.entries(), out.writeVarint(append.commitIndex()));
         } else if (message instanceof Message.Ack ack) {
             out.writeEnum(Kind.ACK).writeVarint(ack.sequence()).writeVarint(ack.index());
         } else if (message instanceof Message.Mismatch mismatch) {
@@ -115,15 +120,7 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
         } else {
             out.writeEnum(Kind.SPOILED).writeVarint(((Message.Spoiled) message).index());
         }
-        return out.toArray();
-    }
-
-    private int bulkBytes() {
-        // A lone entry comes last, so the writer grows to just the size that it needs, and is not copied again.
-        if (message instanceof Message.Append append && append.entries().size() > 1) {
-            return Math.toIntExact(Entry.sizeBytes(append.entries()));
-        }
-        return message instanceof Message.Piece piece ? piece.bytes().length : 0;
+        return new byte[0];
     }
 
     public static Envelope decode(byte[] bytes) {

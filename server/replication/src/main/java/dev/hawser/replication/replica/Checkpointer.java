@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.checkpoint.CheckpointFiles;
 import dev.hawser.replication.checkpoint.StoredCheckpoint;
@@ -24,6 +25,11 @@ final class Checkpointer {
 
     /** A new checkpoint makes a follower that is fetching the last one start again, so the log may then grow this much more. */
     private static final int SERVING_LOG_FACTOR = 4;
+    /**
+     * A small group with a quick log would write checkpoints without a break. So after each it rests this many times as long as the
+     * writing takes at the usual pace, as far as the heap has room for the log.
+     */
+    private static final int REST_FACTOR = 8;
 
     private final Context context;
     private final HeapLog log;
@@ -49,6 +55,7 @@ final class Checkpointer {
 
     private boolean spoiled;
     private long servingUntilMicros;
+    private long restsUntilMicros;
     private int piecesBeingRead;
 
     private enum State {
@@ -188,6 +195,9 @@ final class Checkpointer {
         if (awaited || log.room() <= maxEntries * 3 / 4) {
             return true;
         }
+        if (context.listenedMicros() < restsUntilMicros && logBytes() < fraction * restingThresholdBytes()) {
+            return false;
+        }
         if (context.listenedMicros() < servingUntilMicros && !spoiled) {
             return logBytes() >= servingThresholdBytes();
         }
@@ -218,6 +228,11 @@ final class Checkpointer {
         wanted = false;
         awaited = false;
         fraction = drawFraction();
+        long writingMicros = Micros.ofSeconds(checkpoint.sizeBytes()) / context.settings.checkpointBytesPerSecond();
+        // The replica's clock moves in ticks, and a rest of less than one is not worth taking.
+        restsUntilMicros = context.listenedMicros()
+                + (long) (fraction * REST_FACTOR * writingMicros)
+                - context.settings.tickMicros();
         appliedBytesAtNewest = appliedBytes;
         droppedBytesAtNewest = droppedBytes;
         adopt(checkpoint);
@@ -230,6 +245,11 @@ final class Checkpointer {
 
     private long thresholdBytes() {
         return Math.max(Math.min(context.settings.checkpointLogBytes(), machine.roomForLog()), newest.sizeBytes() / 2);
+    }
+
+    /** Half of the room is left for the entries that come while the checkpoint is written. */
+    private long restingThresholdBytes() {
+        return Math.min(machine.roomForLog() / 2, 2 * REST_FACTOR * context.settings.checkpointLogBytes());
     }
 
     /** If the heap has little room, a follower is overtaken sooner, and the leader then slows its log for it. */

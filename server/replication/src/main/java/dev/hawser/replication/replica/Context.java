@@ -1,5 +1,6 @@
 package dev.hawser.replication.replica;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
@@ -227,6 +228,11 @@ final class Context {
         sender(to).accept(message);
     }
 
+    /** Sends a message that would be wasted if it overtook the appends before it. */
+    void sendInOrder(int to, Message message) {
+        sender(to, true).accept(message);
+    }
+
     /** Sends a message that vouches for what has been written. The log's loop sends it, which saves a handoff. */
     void sendWhenSynced(int to, Message message) {
         Consumer<Message> sender = sender(to);
@@ -235,6 +241,10 @@ final class Context {
 
     /** Returns a way to send from any loop, as the replica is now. */
     Consumer<Message> sender(int to) {
+        return sender(to, false);
+    }
+
+    private Consumer<Message> sender(int to, boolean inOrder) {
         int term = log.state().term();
         long run = incarnation;
         Credential shown = credential;
@@ -242,15 +252,16 @@ final class Context {
         Mesh wayRound = goesRound() ? mesh.wayRoundTo(to) : null;
         Mesh way = wayRound == null ? mesh : wayRound;
         return message -> {
-            byte[] bytes = new Envelope(term, run, shown, message).encode();
+            var envelope = new Envelope(term, run, shown, message);
             if (wayRound != null) {
-                bytes = new Envelope(term, run, shown, new Message.Relayed(self, bytes)).encode();
+                envelope = new Envelope(term, run, shown, new Message.Relayed(self, envelope.encode()));
             }
-            // Only appends are wasted if they come out of order.
-            if (message instanceof Message.Append) {
-                way.send(mailbox, bytes);
+            if (inOrder) {
+                var head = new ByteWriter();
+                byte[] tail = envelope.writeAllButTail(head);
+                way.send(mailbox, head.toArray(), tail);
             } else {
-                way.sendAhead(mailbox, bytes);
+                way.sendAhead(mailbox, envelope.encode());
             }
         };
     }

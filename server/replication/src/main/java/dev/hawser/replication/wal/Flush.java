@@ -2,6 +2,7 @@ package dev.hawser.replication.wal;
 
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -51,23 +52,26 @@ record Flush(int version, long sequence, int offset, Slice payload) {
         return Math.toIntExact(cells(payloadBytes) * CELL_BYTES);
     }
 
-    /** Lays out a flush at the start of the array, which has room for {@link #sizeBytes}, and returns it. */
+    /**
+     * Lays out a flush at the start of the array, which has room for {@link #sizeBytes}, and returns it. It works from the last cell to
+     * the first, so the payload may be at the start of the same array.
+     */
     static ByteBuffer layOut(Slice payload, long segment, long sequence, byte[] array) {
         int size = sizeBytes(payload.length());
         ByteBuffer flush = ByteBuffer.wrap(array, 0, size);
         int stamp = Math.toIntExact(segment);
+        int cells = size / CELL_BYTES;
+        Arrays.fill(array, cells * STAMP_BYTES + HEADER_BYTES + payload.length(), size, (byte) 0);
+        int end = payload.length();
+        for (int cell = cells - 1; cell > 0; cell--) {
+            int start = cell * CELL_CONTENT_BYTES - HEADER_BYTES;
+            System.arraycopy(
+                    payload.array(), payload.offset() + start, array, cell * CELL_BYTES + STAMP_BYTES, end - start);
+            flush.putInt(cell * CELL_BYTES, stamp);
+            end = start;
+        }
+        System.arraycopy(payload.array(), payload.offset(), array, STAMP_BYTES + HEADER_BYTES, end);
         flush.putInt(~stamp).putInt(0).putInt(VERSION).putInt(payload.length()).putLong(sequence);
-        for (int done = 0; done < payload.length(); ) {
-            if (flush.position() % CELL_BYTES == 0) {
-                flush.putInt(stamp);
-            }
-            int count = Math.min(payload.length() - done, CELL_BYTES - flush.position() % CELL_BYTES);
-            flush.put(payload.array(), payload.offset() + done, count);
-            done += count;
-        }
-        while (flush.hasRemaining()) {
-            flush.put((byte) 0);
-        }
         return flush.putInt(STAMP_BYTES, checksum(array, 0, size)).rewind();
     }
 

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class SpareFiles {
     static final String PREFIX = "spare-";
 
-    private static final int MAX_SPARES = 16;
+    /** A checkpoint of a busy group frees this many segments at once. Each one that is deleted would have to be filled again. */
+    private static final int MAX_SPARES = 48;
+
     private static final int FILL_STEP_BYTES = 1 << 20;
 
     private final GuardedDisk guarded;

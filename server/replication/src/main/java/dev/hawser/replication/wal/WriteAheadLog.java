@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog {
     private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final int MAX_BATCH_BYTES = 8 << 20;
+    /** A buffer up to this size is kept until the log goes quiet, so that a busy log makes no garbage. */
+    private static final int MAX_KEPT_BYTES = 2 << 20;
 
     /** The log may exceed the groups' allowances by this many times the smallest log that is worth a checkpoint. */
     private static final int SLACK_FACTOR = 8;
@@ -36,7 +38,6 @@ public final class WriteAheadLog {
     private final SpareFiles spares;
     private final IncompleteGroups incomplete;
     private final ByteWriter out = new ByteWriter();
-    private final ByteWriter laidOut = new ByteWriter();
 
     // Shared with the replicas' loops, under this object's lock.
     private final ArrayDeque<Write> waiting = new ArrayDeque<>();
@@ -219,6 +220,7 @@ public final class WriteAheadLog {
             if (sequence != lastSequence) {
                 planSeal();
             } else if (!closed) {
+                out.clear();
                 guarded.attempt(disk -> writeFlush(disk, List.of()));
             }
         });
@@ -277,21 +279,20 @@ public final class WriteAheadLog {
         for (LogRecord record : records) {
             estimate += 32 + Entry.sizeBytes(record.entries());
         }
-        out.clear().reserve(Math.toIntExact(estimate));
+        out.rewind().reserve(Math.toIntExact(estimate));
         records.forEach(record -> record.write(out));
         return out.toSlice();
     }
 
     private void append(Disk.File to, Slice payload, List<LogRecord> records) throws IOException {
         int size = Flush.sizeBytes(payload.length());
-        laidOut.reserve(size);
-        to.write(offset, Flush.layOut(payload, segments.newestNumber(), ++sequence, laidOut.array()));
+        out.reserve(size - payload.length());
+        to.write(offset, Flush.layOut(payload, segments.newestNumber(), ++sequence, out.array()));
         to.sync();
         syncedSequence = sequence;
         offset += size;
         segments.add(records, size);
-        out.clear();
-        laidOut.clear();
+        out.clear(MAX_KEPT_BYTES);
     }
 
     private Disk.File beginSegment(Disk disk) throws IOException {

@@ -1,5 +1,6 @@
 package dev.hawser.replication.world;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public interface Mesh {
 
     /** Sends a message, which nobody changes afterwards. Any loop may call it. */
     void send(Mailbox to, byte[] message);
+
+    /** Sends one message that is made of two arrays, which spares the caller a copy of a large tail. */
+    default void send(Mailbox to, byte[] head, byte[] tail) {
+        send(to, ByteWriter.after(head).writeRaw(tail).toArray());
+    }
 
     /** Sends a message whose order does not matter. Unless it is large itself, it does not wait behind large ones. */
     default void sendAhead(Mailbox to, byte[] message) {

@@ -22,11 +22,23 @@ public final class Ledger implements StateMachine {
     private int count;
     private boolean leading;
     private int installs;
+    private long roomForLog;
     private Runnable afterApply = () -> {};
 
     Ledger(int server, History history) {
         this.server = server;
         this.history = history;
+    }
+
+    /** Without room beyond the usual length of the log, a replica takes no rest between checkpoints. */
+    public Ledger withRoomForLog(long bytes) {
+        roomForLog = bytes;
+        return this;
+    }
+
+    @Override
+    public long roomForLog() {
+        return roomForLog;
     }
 
     public int count() {

@@ -118,6 +118,7 @@ public final class Storm {
     private void work(Node node, int group) {
         node.loop().execute(() -> {
             if (node.ledger(group).isLeading() && node.ledger(group).inFlight() < 4) {
+                node.replica(group).announceCommits(cluster.history(group).size() % 64 >= 32);
                 node.propose(group, random.nextInt(20) == 0 ? random.nextInt(5_000) : 8 + random.nextInt(100));
             }
             List<Integer> wanted = wantedVoters.get(group);

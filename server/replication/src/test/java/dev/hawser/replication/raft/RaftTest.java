@@ -120,6 +120,41 @@ class RaftTest {
     }
 
     @Test
+    void smallAppendsGoEightAtATimeAndLargeOnesTwo() {
+        assertThat(appendsSentWithoutAnswer(20)).isEqualTo(8);
+        assertThat(appendsSentWithoutAnswer(4 * ReplicationSettings.tiny().entryBytes()))
+                .isEqualTo(2);
+    }
+
+    private static int appendsSentWithoutAnswer(int commandBytes) {
+        var cluster = Cluster.of(3);
+        List<Network.Packet> appends =
+                cluster.network().capture(packet -> packet.to() == 2 && packet.message() instanceof Message.Append);
+        for (int i = 0; i < 12; i++) {
+            cluster.node(1).propose(0, commandBytes);
+            cluster.runMillis(1);
+        }
+        return appends.size();
+    }
+
+    @Test
+    void anAnnouncedCommitReachesEvenAFollowerWhoseDiskHasNotAnswered() {
+        var cluster = Cluster.of(3);
+        cluster.node(1).replica().announceCommits(true);
+        cluster.node(3).walLoop().pauseFor(Micros.ofMillis(80));
+        List<Network.Packet> packets = cluster.network().watch();
+
+        cluster.commit(1);
+        cluster.runMillis(1);
+
+        assertThat(cluster.nodes()).allMatch(node -> node.ledger().count() == cluster.committed());
+        cluster.runMillis(100);
+        assertThat(packets)
+                .filteredOn(packet -> packet.message() instanceof Message.Beat beat && !beat.wantsAnswer())
+                .hasSize(2);
+    }
+
+    @Test
     void aFollowerIsServedThoughTheLibrarysSnapshotFellInsideACommand() {
         var cluster = Cluster.of(3);
         int interval = cluster.settings().checkpointEntries();

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three servers lead a group each, and all groups are busy. */
 class SlowLeaderTest {
@@ -43,7 +42,6 @@ class SlowLeaderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/planned-changes-on-busy-cores.md", withExceptions = AssertionError.class)
     void norForAMoment() {
         for (long seed = 1; seed <= 8; seed++) {
             start(Shape.plain(3, 3, 3), seed);

@@ -89,6 +89,28 @@ public final class NettyMesh implements Mesh {
     }
 
     @Override
+    public void send(Mailbox to, byte[] head, byte[] tail) {
+        Outbound outbound = outboundTo(to);
+        if (outbound == null) {
+            Mesh.super.send(to, head, tail);
+        } else {
+            checkSize(head.length + tail.length);
+            outbound.send(Tags.of(to.kind(), to.number()), head, tail);
+        }
+    }
+
+    /** Returns the calling loop's connection to the mailbox, or null if that is on this server or the caller has no sockets. */
+    private @Nullable Outbound outboundTo(Mailbox to) {
+        NettyLoop current = NettyLoop.current();
+        Sender sender = current == null || to.server() == self ? null : senders.get(current);
+        return sender == null ? null : sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
+    }
+
+    private static void checkSize(int bytes) {
+        invariant(bytes <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", bytes, MAX_MESSAGE_BYTES);
+    }
+
+    @Override
     public void sendAhead(Mailbox to, byte[] message) {
         send(to, message, true);
     }
@@ -107,7 +129,7 @@ public final class NettyMesh implements Mesh {
     }
 
     private void send(Mailbox to, byte[] message, boolean ahead) {
-        invariant(message.length <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", message.length, MAX_MESSAGE_BYTES);
+        checkSize(message.length);
         int tag = Tags.of(to.kind(), to.number());
         if (to.server() == self) {
             Inbox inbox = inboxes.get(tag);
@@ -116,14 +138,13 @@ public final class NettyMesh implements Mesh {
             }
             return;
         }
-        NettyLoop current = NettyLoop.current();
-        Sender sender = current == null ? null : senders.get(current);
-        if (sender == null) {
+        Outbound outbound = outboundTo(to);
+        if (outbound == null) {
             sendFromFirstLoop(to, message, ahead);
         } else if (ahead) {
-            sender.outboundTo(to.server(), tag).sendAhead(tag, message);
+            outbound.sendAhead(tag, message);
         } else {
-            sender.send(to.server(), tag, message);
+            outbound.send(tag, message);
         }
     }
 

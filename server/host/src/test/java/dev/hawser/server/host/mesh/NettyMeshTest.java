@@ -2,6 +2,7 @@ package dev.hawser.server.host.mesh;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Addresses;
@@ -60,6 +61,20 @@ class NettyMeshTest {
             misrouted = two.mesh.counters().misrouted().sum();
             sendToAllGroups();
         } while (two.mesh.counters().misrouted().sum() > misrouted);
+    }
+
+    @Test
+    void aHeadAndATailArriveAsOneMessageWhereverAChunkEnds() throws Exception {
+        open(two, 1);
+        byte[] head = {1, 2, 3};
+        for (int tailBytes : new int[] {0, 1, (256 << 10) - 12, (256 << 10) - 11, (256 << 10) - 10, 3 << 20}) {
+            byte[] tail = new byte[tailBytes];
+            new Random(tailBytes).nextBytes(tail);
+            one.loops.get(1).execute(() -> one.mesh.send(group(2, 1), head, tail));
+
+            assertThat(delivered.take().message())
+                    .isEqualTo(ByteWriter.after(head).writeRaw(tail).toArray());
+        }
     }
 
     @Test

@@ -17,6 +17,9 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public void announceCommits(boolean atOnce) {}
+
+    @Override
     public void handOver(int server) {}
 
     @Override
