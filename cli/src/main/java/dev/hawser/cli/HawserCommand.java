@@ -5,6 +5,7 @@ import dev.hawser.HawserException;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
+import dev.hawser.cli.admin.MergeCommand;
 import dev.hawser.cli.admin.MoveCommand;
 import dev.hawser.cli.admin.ReadOnlyCommand;
 import dev.hawser.cli.admin.RemoveCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             RemoveCommand.class,
             GrowCommand.class,
+            MergeCommand.class,
             MoveCommand.class,
             ReadOnlyCommand.class,
             ForceRejoinCommand.class,

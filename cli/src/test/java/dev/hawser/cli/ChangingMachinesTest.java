@@ -33,6 +33,26 @@ class ChangingMachinesTest {
     }
 
     @Test
+    void groupsAreMergedAndAddedAgainUnderLoad() {
+        try (var cluster = TestCluster.start(plan);
+                var tellers = new Tellers(cluster.connect(), 6)) {
+            assertThat(hawser("merge", "-c", cluster.addresses()).succeeded())
+                    .contains("the merge has yet to", "are retired");
+            assertThat(hawser("merge", "-c", cluster.addresses()).succeeded()).contains("has one data group");
+            tellers.awaitProgress();
+
+            hawser("grow", "-c", cluster.addresses(), "--groups", 2).succeeded();
+            tellers.openBranch();
+            tellers.finishWithoutFailures();
+
+            ClusterStatus status = Json.read(
+                    hawser("status", "-c", cluster.addresses(), "--json").succeeded(), ClusterStatus.class);
+            assertThat(status.groups()).extracting(GroupStatus::group).containsExactly(0, 1, 4);
+            assertThat(status.groups().get(2).commits()).isPositive();
+        }
+    }
+
+    @Test
     void serversAreReplacedAndGroupsAddedUnderLoad() {
         try (var cluster = TestCluster.start(plan);
                 var tellers = new Tellers(cluster.connect(), 6)) {
@@ -67,7 +87,7 @@ class ChangingMachinesTest {
             client.run(tx -> moves.add(tx, 1));
 
             assertThat(hawser("move", "-c", cluster.addresses(), "yard", 3).failed())
-                    .contains("groups 1 to 2");
+                    .contains("groups [1, 2]");
             assertThat(hawser("move", "-c", cluster.addresses(), "berth", 2).failed())
                     .contains("no share 'berth'");
             assertThat(hawser("move", "-c", cluster.addresses(), "yard", 2).succeeded())

@@ -28,6 +28,9 @@ final class StatusText {
                                 ? "It needs attention:"
                                 : status.settled() ? "All is well." : "It is working; " + progress(status)));
         status.problems().forEach(problem -> text.append("  - ").append(problem).append(".\n"));
+        if (status.merge() != null && !status.problems().isEmpty()) {
+            text.append("Meanwhile ").append(describe(status.merge())).append("\n");
+        }
         return text.toString()
                 + servers(status)
                 + groups(status)
@@ -45,6 +48,9 @@ final class StatusText {
                 .filter(GroupStatus::moving)
                 .map(GroupStatus::group)
                 .toList();
+        if (status.problems().isEmpty() && status.merge() != null) {
+            return describe(status.merge());
+        }
         if (status.problems().isEmpty() && !status.movingShares().isEmpty()) {
             return "shares "
                     + status.movingShares().stream()
@@ -57,6 +63,12 @@ final class StatusText {
         return status.problems().isEmpty() || !moving.isEmpty()
                 ? doing
                 : status.problems().get(0) + ".";
+    }
+
+    private static String describe(ClusterStatus.Merge merge) {
+        return merge.shares() > 0
+                ? "the merge has yet to move %,d shares to group 1.".formatted(merge.shares())
+                : "the merge has yet to retire groups " + merge.groups() + ".";
     }
 
     private static Table servers(ClusterStatus status) {

@@ -170,6 +170,7 @@ class LargeSharesTest {
                 new ReadOnlyStatus(ReadOnly.NEVER, List.of(), 0),
                 List.of(),
                 true,
+                null,
                 List.of(),
                 servers,
                 groups,

@@ -38,6 +38,7 @@ class SavedFoldersTest {
 
     private final Map<String, Resolution> answered = new HashMap<>();
     private int nextTransfer = FIRST_NEW_TRANSFER;
+    private boolean isMerged;
 
     static List<Path> sets() throws IOException {
         return SavedCluster.files(Expected.ARCHIVE);
@@ -57,6 +58,13 @@ class SavedFoldersTest {
 
             saved.cluster().servers().forEach(ServerProcess::kill);
             saved.cluster().startAll();
+            findEverything(clients, expected);
+
+            try (Hawser operator = clients.operator()) {
+                operator.admin("merge", "{}");
+            }
+            clients.awaitStatus(status -> status.groups().size() == 2);
+            isMerged = true;
             findEverything(clients, expected);
         }
     }
@@ -107,7 +115,7 @@ class SavedFoldersTest {
             assertThat(shareIds).isEqualTo(expected.shareIds());
             expected.groups()
                     .forEach((name, group) ->
-                            assertThat(planner.locate(name).group()).as(name).isEqualTo(group));
+                            assertThat(planner.locate(name).group()).as(name).isEqualTo(isMerged ? 1 : group));
             expected.deleted()
                     .forEach(name ->
                             assertThatThrownBy(() -> planner.open(name)).isInstanceOf(NoSuchShareException.class));

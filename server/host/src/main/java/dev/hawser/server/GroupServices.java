@@ -88,6 +88,11 @@ record GroupServices(
         }
 
         @Override
+        public List<Integer> pursueMerge(Directory directory) {
+            return store.pursueMerge(directory);
+        }
+
+        @Override
         public List<ShareEntry> pursueMoves() {
             return store.pursueMoves();
         }

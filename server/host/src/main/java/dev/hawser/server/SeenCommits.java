@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.ToGroup;
@@ -43,8 +44,22 @@ final class SeenCommits {
     void onLeading(int leader, ToServer.Leading leading) {
         Directory directory = control.copy().latest();
         int group = leading.group();
-        if (directory == null || group > directory.layout().groupCount()) {
+        if (directory == null
+                || group > directory.layout().highestGroup()
+                || directory.layout().isRetired(group)) {
             return;
+        }
+        if (group == Merges.SURVIVOR) {
+            byGroup.forEach((other, seen) -> {
+                if (directory.layout().isRetired(other)) {
+                    control.paths()
+                            .sendToLeader(
+                                    courier,
+                                    other,
+                                    new ToGroup.AskKept(
+                                            seen.progress(), directory.history().bookmark()));
+                }
+            });
         }
         var announced = new Progress(leading.term(), new Bookmark(group, leading.era(), leading.index()));
         long addedIn = directory.layout().group(group).addedIn();
@@ -60,10 +75,21 @@ final class SeenCommits {
         }
     }
 
+    /** Tells whether it remembers commits of the group. Those of a retired group are forgotten once the survivor has said that it has them. */
+    boolean remembers(int group) {
+        return byGroup.containsKey(group);
+    }
+
     void onKept(ToServer.Kept kept) {
-        byGroup.computeIfPresent(
-                kept.asked().bookmark().group(),
-                (group, known) ->
-                        known.progress().equals(kept.asked()) ? new Seen(known.addedIn(), kept.present()) : known);
+        int group = kept.asked().bookmark().group();
+        Seen known = byGroup.get(group);
+        if (known == null || !known.progress().equals(kept.asked())) {
+            return;
+        }
+        if (control.paths().isRetired(group)) {
+            byGroup.remove(group);
+        } else {
+            byGroup.put(group, new Seen(known.addedIn(), kept.present()));
+        }
     }
 }

@@ -38,6 +38,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.LocalReplicas;
+import dev.hawser.server.placement.Merger;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
@@ -89,6 +90,7 @@ public final class Server {
     private final Witnesses witnesses;
     private final Deletions deletions;
     private final Placer placer;
+    private final Merger merger;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
@@ -136,6 +138,7 @@ public final class Server {
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         placer = new Placer(control);
+        merger = new Merger(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
@@ -146,6 +149,7 @@ public final class Server {
         copy.onLearned(directory -> {
             clock.witness(directory.provenance().startTime());
             heap.noteDirectory(directory.shares().heapBytes());
+            paths.noteRetired(directory.layout().merges().retired());
             membership.learn(directory);
             catalog.learn(directory.layout());
         });
@@ -171,6 +175,7 @@ public final class Server {
                         services,
                         world.meters(),
                         replicaLimit,
+                        witnesses.seenCommits()::remembers,
                         loops(world, "store-", settings.storeLoops()))
                 : null;
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
@@ -329,6 +334,7 @@ public final class Server {
         if (replicas != null) {
             timekeeper.tick();
             storeChanges.tick(replicas.leadsDirectory());
+            merger.tick(replicas.leadsDirectory());
             keepingUp.tick(replicas.statuses());
         }
         if (gateway != null) {

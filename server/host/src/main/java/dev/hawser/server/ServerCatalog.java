@@ -128,9 +128,15 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public int groupCount() {
+    public int highestGroup() {
         Directory directory = control.copy().latest();
-        return directory == null ? 0 : directory.layout().groupCount();
+        return directory == null ? 0 : directory.layout().highestGroup();
+    }
+
+    @Override
+    public List<Integer> dataGroups() {
+        Directory directory = control.copy().latest();
+        return directory == null ? List.of() : directory.layout().dataGroups();
     }
 
     @Override
@@ -320,7 +326,7 @@ final class ServerCatalog implements Catalog {
                             onceServing(
                                     answer,
                                     directory ->
-                                            answer.accept(directory.layout().groupCount())));
+                                            answer.accept(directory.layout().highestGroup())));
         } else if (control.loop().nowMicros() < deadlineMicros) {
             control.loop()
                     .schedule(

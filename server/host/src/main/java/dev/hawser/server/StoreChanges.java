@@ -45,7 +45,7 @@ final class StoreChanges {
         }
         microsInVersion += control.paths().silence().tickMicros();
         if (leadsDirectory && layout.storeSet().isChanging()) {
-            finishChange(layout.groupCount());
+            finishChange(layout.highestGroup());
         } else if (leadsDirectory) {
             beginChange(layout);
         }
@@ -71,7 +71,7 @@ final class StoreChanges {
     private boolean areAllLed(Layout layout) {
         long sinceMicros =
                 control.loop().nowMicros() - control.paths().silence().suspectMicros();
-        return IntStream.rangeClosed(1, layout.groupCount())
+        return IntStream.rangeClosed(1, layout.highestGroup())
                 .mapToObj(control.paths()::leaderOf)
                 .allMatch(leader -> leader != null && leader.heardAtMicros() >= sinceMicros);
     }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the directory, as group 0 logs it. One that a late copy could do harm with is logged inside an {@link Ordered}. */
@@ -181,12 +180,12 @@ public sealed interface Command extends Message {
                     .create(
                             names,
                             name -> restored.getOrDefault(name, next),
-                            groupsAmong(state.layout().groupCount()),
+                            groupsOf(state.layout()),
                             directory.placement())));
         }
 
-        private List<Integer> groupsAmong(int count) {
-            List<Integer> all = IntStream.rangeClosed(1, count).boxed().toList();
+        private List<Integer> groupsOf(Layout layout) {
+            List<Integer> all = layout.merges().isUnderWay() ? List.of(Merges.SURVIVOR) : layout.dataGroups();
             Set<Integer> lost = new HashSet<>(lostGroups);
             return lost.containsAll(all)
                     ? all
@@ -259,7 +258,8 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             int count = state.layout().groupCount();
-            Refusal.unless(groups >= count, "the cluster has %d groups, and groups cannot be removed", count);
+            Refusal.unless(groups >= count, "the cluster has %d groups, and only 'hawser merge' removes any", count);
+            state.layout().merges().refuseIfUnderWay("none can be added");
             StoreSet stores = state.layout().storeSet();
             // The logs of folder format 5 have growth without a set of stores.
             if (groups > count && stores.version() > 0 && stores.members().isEmpty()) {
@@ -301,7 +301,7 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Layout layout = state.layout();
-            return layout.storeSet().version() == version && layout.groupCount() == groups
+            return layout.storeSet().version() == version && layout.highestGroup() == groups
                     ? state.with(layout.with(layout.storeSet().settledAt(time)))
                     : state;
         }
@@ -557,8 +557,11 @@ public sealed interface Command extends Message {
 
             Directory directory = state.directory();
             ShareEntry entry = directory.shares().get(share);
-            int groups = state.layout().groupCount();
-            Refusal.unless(to >= 1 && to <= groups, "shares live in groups 1 to %d", groups);
+            List<Integer> groups = state.layout().dataGroups();
+            Refusal.unless(groups.contains(to), "shares live in groups %s", groups);
+            if (to != Merges.SURVIVOR) {
+                state.layout().merges().refuseIfUnderWay("shares move only to group 1");
+            }
             if (entry == null || entry.deleting()) {
                 throw new Refusal(Problem.Code.NO_SUCH_SHARE, "the share has been deleted");
             }
@@ -597,6 +600,95 @@ public sealed interface Command extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(14).writeVarint(share).writeVarint(move).writeVarint(group);
+        }
+    }
+
+    /** The directory's steps in a merge of all data groups. See {@link Merges}. */
+    sealed interface MergeStep extends Command {
+        /** Begins a merge, unless one is under way or there is only one data group. */
+        record Begin() implements MergeStep {
+            @Override
+            public DirectoryState applyTo(DirectoryState state) {
+                Layout layout = state.layout();
+                return layout.merges().isUnderWay() || layout.groupCount() == 1
+                        ? state
+                        : state.with(layout.in(Merges.Phase.MOVING_SHARES));
+            }
+
+            @Override
+            public void write(ByteWriter out) {
+                out.writeByte(100);
+            }
+        }
+
+        /** Begins no further moves. The shares that have moved stay where they are. */
+        record CallOff() implements MergeStep {
+            @Override
+            public DirectoryState applyTo(DirectoryState state) {
+                Refusal.unless(
+                        state.layout().merges().phase() != Merges.Phase.RETIRING_GROUPS,
+                        "all shares have moved, so it is too late to call the merge off; 'hawser grow' can add groups once it has ended");
+                return state.with(state.layout().in(Merges.Phase.NONE));
+            }
+
+            @Override
+            public void write(ByteWriter out) {
+                out.writeByte(101);
+            }
+        }
+
+        /** Starts to move those of the shares to the survivor that are at rest in another group. */
+        record MoveShares(List<Integer> shares) implements MergeStep {
+            @Override
+            public DirectoryState applyTo(DirectoryState state) {
+                Shares all = state.directory().shares();
+                List<ShareEntry> moving = shares.stream()
+                        .map(all::get)
+                        .filter(Objects::nonNull)
+                        .filter(share -> share.group() != Merges.SURVIVOR && !share.isMoving() && !share.deleting())
+                        .map(share -> share.moving(Merges.SURVIVOR, false))
+                        .toList();
+                return state.layout().merges().phase() == Merges.Phase.MOVING_SHARES && !moving.isEmpty()
+                        ? state.with(state.directory().with(all.with(moving)))
+                        : state;
+            }
+
+            @Override
+            public void write(ByteWriter out) {
+                out.writeByte(102).writeInts(shares);
+            }
+        }
+
+        /** Lets the other groups end their logs, if every share is at rest in the survivor. There is no way back from this. */
+        record EndGroups() implements MergeStep {
+            @Override
+            public DirectoryState applyTo(DirectoryState state) {
+                boolean isDue = state.layout().merges().phase() == Merges.Phase.MOVING_SHARES
+                        && state.directory().shares().stream()
+                                .allMatch(share -> share.group() == Merges.SURVIVOR && !share.isMoving());
+                return isDue ? state.with(state.layout().in(Merges.Phase.RETIRING_GROUPS)) : state;
+            }
+
+            @Override
+            public void write(ByteWriter out) {
+                out.writeByte(103);
+            }
+        }
+
+        /** The survivor says that it has logged a group's final state. The last of these ends the merge. */
+        record Retire(int group) implements MergeStep {
+            @Override
+            public DirectoryState applyTo(DirectoryState state) {
+                Layout layout = state.layout();
+                return layout.merges().phase() == Merges.Phase.RETIRING_GROUPS && !layout.isRetired(group)
+                        ? state.with(layout.retiring(group))
+                        : state;
+            }
+
+            @Override
+            public void write(ByteWriter out) {
+                out.writeByte(104).writeVarint(group);
+            }
         }
     }
 
@@ -650,6 +742,11 @@ public sealed interface Command extends Message {
             case 81 -> new SettleStores(in.readInt(), in.readInt(), in.readVarint());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
+            case 100 -> new MergeStep.Begin();
+            case 101 -> new MergeStep.CallOff();
+            case 102 -> new MergeStep.MoveShares(in.readList(ByteReader::readInt));
+            case 103 -> new MergeStep.EndGroups();
+            case 104 -> new MergeStep.Retire(in.readInt());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };

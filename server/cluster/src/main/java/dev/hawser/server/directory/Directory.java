@@ -103,6 +103,7 @@ public record Directory(
         shares.write(out, knownRevision);
         layout.storeSet().write(out);
         readOnly.write(out);
+        layout.merges().write(out);
         return out.toSlice();
     }
 
@@ -125,6 +126,8 @@ public record Directory(
         // The directories of folder format 5 end here.
         layout = in.hasMore() ? layout.with(StoreSet.read(in)) : layout;
         ReadOnly readOnly = in.hasMore() ? ReadOnly.read(in) : ReadOnly.NEVER;
+        // Those of format 6 end here.
+        layout = in.hasMore() ? layout.with(Merges.read(in)) : layout;
         in.expectEnd();
         return shares == null
                 ? null

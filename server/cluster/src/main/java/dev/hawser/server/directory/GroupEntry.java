@@ -105,6 +105,27 @@ public record GroupEntry(
                 unheard);
     }
 
+    /** Returns the entry of a retired group, all of whose holders are leaving. */
+    GroupEntry vacated() {
+        return heldByNone(union(leaving, holders));
+    }
+
+    GroupEntry heldByNone(List<Integer> stillLeaving) {
+        return new GroupEntry(
+                number,
+                founders,
+                bornAfter,
+                addedIn,
+                floor,
+                0,
+                move + 1,
+                List.of(),
+                List.of(),
+                stillLeaving,
+                List.of(),
+                unheard);
+    }
+
     GroupEntry startedBy(List<Integer> started) {
         List<Integer> others = without(unstarted, started);
         return new GroupEntry(

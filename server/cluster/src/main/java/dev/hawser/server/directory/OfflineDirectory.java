@@ -53,6 +53,14 @@ public final class OfflineDirectory implements SealedLog.Player {
         return Objects.requireNonNull(state).timeReached();
     }
 
+    /** Takes back the retirement of a group whose final state the survivor has lost. The new cluster merges what is left of it again. */
+    public void revive(int group) {
+        Layout layout = directory().layout();
+        var merges =
+                new Merges(Merges.Phase.MOVING_SHARES, layout.merges().retired().minus(IdRanges.of(group)));
+        state = Objects.requireNonNull(state).with(layout.with(merges));
+    }
+
     /** Returns an entry for a share whose creation the log has lost, and its name with it. */
     public ShareEntry nameless(int id, int group) {
         String name = "recovered-" + id;
@@ -99,7 +107,7 @@ public final class OfflineDirectory implements SealedLog.Player {
                     List.of(), startTime, closedShares.plus(before.provenance().closedShares()));
         }
         var founding = new Founding(
-                cluster, members, replicas, before.layout().groupCount(), before.placement(), false, before.secret());
+                cluster, members, replicas, before.layout().highestGroup(), before.placement(), false, before.secret());
         var directory = new Directory(
                 cluster,
                 before.secret(),
@@ -126,7 +134,11 @@ public final class OfflineDirectory implements SealedLog.Player {
         boolean keepsPlaces = old.replicas() == layout.replicas()
                 && old.groups().stream().allMatch(group -> stores.containsAll(group.wanted()));
         for (GroupEntry group : old.groups()) {
-            List<Integer> founders = keepsPlaces
+            if (old.isRetired(group.number())) {
+                layout = layout.with(group.heldByNone(List.of()));
+                continue;
+            }
+            List<Integer> founders = keepsPlaces && !group.wanted().isEmpty()
                     ? group.wanted().stream()
                             .sorted(Comparator.comparing(server -> server != group.preferredLeader()))
                             .toList()
@@ -134,6 +146,8 @@ public final class OfflineDirectory implements SealedLog.Player {
             layout = layout.with(GroupEntry.founded(group.number(), founders, group.bornAfter(), group.addedIn(), false)
                     .settled(floors.apply(group.number())));
         }
-        return layout;
+        // A merge goes on from its first step, since a loss may have left a share in a group that had given it up.
+        return layout.with(old.merges().in(old.merges().isUnderWay() ? Merges.Phase.MOVING_SHARES : Merges.Phase.NONE))
+                .with(StoreSet.first(old.groupCount() > 1 ? stores : List.of()));
     }
 }

@@ -230,7 +230,7 @@ public final class Shares {
         return changed(revision + 1, deleted.plus(IdRanges.from(highestId() + 1, count)), List.of());
     }
 
-    private Shares with(List<ShareEntry> shares) {
+    Shares with(List<ShareEntry> shares) {
         return changed(
                 revision + 1,
                 deleted,

@@ -7,8 +7,10 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
+import dev.hawser.server.shares.IdRanges;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -61,6 +63,7 @@ public final class Paths implements Mesh {
     private volatile Map<Integer, Integer> viaByServer = Map.of();
     private volatile Map<Cut, Long> silenceMicrosByCut = Map.of();
     private volatile List<Integer> inTouch = List.of();
+    private volatile IdRanges retired = IdRanges.NONE;
 
     /**
      * A group's leader as last heard from.
@@ -168,20 +171,35 @@ public final class Paths implements Mesh {
 
     // Groups.
 
+    /** Takes the groups that have been merged into the survivor, whose leader and health are theirs from now on. */
+    public void noteRetired(IdRanges groups) {
+        retired = groups;
+    }
+
+    public boolean isRetired(int group) {
+        return group != Merges.SURVIVOR && retired.contains(group);
+    }
+
     public Group group(int number) {
+        return ownHealthOf(isRetired(number) ? Merges.SURVIVOR : number);
+    }
+
+    private Group ownHealthOf(int number) {
         Group known = groups.get(number);
         return known != null ? known : groups.computeIfAbsent(number, unused -> new Group());
     }
 
     public @Nullable Leader leaderOf(int group) {
-        Group known = groups.get(group);
+        Group known = groups.get(isRetired(group) ? Merges.SURVIVOR : group);
         return known == null ? null : known.leader;
     }
 
     /** Sends the message to the group's leader, or drops it if none is known. */
     public void sendToLeader(Courier courier, int group, Message message) {
         Leader leader = leaderOf(group);
-        if (leader != null) {
+        if (isRetired(group)) {
+            sendToLeader(courier, Merges.SURVIVOR, new ToGroup.ForRetired(group, message));
+        } else if (leader != null) {
             courier.send(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), message);
         }
     }
@@ -190,7 +208,8 @@ public final class Paths implements Mesh {
     public void onLeading(int group, int server, int term, long settled) {
         long now = monotonicMicros.getAsLong();
         Leader known = leaderOf(group);
-        if (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros()) {
+        if (isRetired(group)
+                || (known != null && term < known.term() && now - known.heardAtMicros() < silence.redialMicros())) {
             return;
         }
         group(group).leader = new Leader(server, term, settled, now);
@@ -215,11 +234,12 @@ public final class Paths implements Mesh {
     public boolean tickGroupsAndIsCutOff(Set<Integer> asked) {
         long leastMicros = Long.MAX_VALUE;
         for (int number : asked) {
-            leastMicros = Math.min(leastMicros, group(number).silenceMicros.addAndGet(silence.tickMicros()));
+            leastMicros =
+                    Math.min(leastMicros, ownHealthOf(number).silenceMicros.addAndGet(silence.tickMicros()));
         }
         boolean selfIsSuspect = leastMicros > silence.suspectMicros() && leastMicros <= silence.unreachableMicros();
         for (int number : asked) {
-            Group group = group(number);
+            Group group = ownHealthOf(number);
             group.blamed = group.silenceMicros.get() > silence.unreachableMicros() && (group.blamed || !selfIsSuspect);
         }
         return leastMicros >= silence.downMicros();

@@ -10,8 +10,11 @@ public interface Roster {
     /** Returns the ids of all servers, those that are only gateways included. */
     List<Integer> servers();
 
-    /** Returns how many groups hold shares. They are numbered from 1; group 0 is the directory's. */
-    int groupCount();
+    /** Returns the highest number that a data group has ever had. Each from 1 to that answers for its votes, outcomes and history, also once it is retired. */
+    int highestGroup();
+
+    /** Returns the numbers of the groups that hold shares, in rising order. */
+    List<Integer> dataGroups();
 
     /** Tells whether one group has all shares, and orders all commits without time rounds. The answer may be out of date. */
     default boolean hasSoleDataGroup() {

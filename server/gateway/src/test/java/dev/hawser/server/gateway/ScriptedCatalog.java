@@ -17,6 +17,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A directory in a map. */
@@ -63,7 +64,12 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public int groupCount() {
+    public List<Integer> dataGroups() {
+        return IntStream.rangeClosed(1, highestGroup()).boxed().toList();
+    }
+
+    @Override
+    public int highestGroup() {
         return groupCount;
     }
 

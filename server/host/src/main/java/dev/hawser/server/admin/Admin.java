@@ -4,10 +4,12 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
@@ -64,7 +66,7 @@ public final class Admin {
                                         replies,
                                         control.slowLeaders()::isSlow,
                                         control.paths().cuts(),
-                                        new Rooms(directory.layout(), control.paths()).misfits())
+                                        new Rooms(directory.layout(), control.paths()))
                                 .status())));
             case "shares" ->
                 control.client()
@@ -97,6 +99,8 @@ public final class Admin {
                             answer.accept(new Order.Done("read-only", latest.version()));
                         })));
             case "grow" -> grow(directory, order.groups(), call);
+            case "merge" -> control.client().refresh(answer.after(fresh -> merge(fresh.layout(), call)));
+            case "call-off-merge" -> submit(new MergeStep.CallOff(), "no merge is under way", call);
             case "reopen" -> submit(new Command.OpenClosedShares(), "all shares are open", call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
@@ -169,6 +173,25 @@ public final class Admin {
                     Problem.Code.INVALID, "groups can be added only while group 1 has a leader; see 'hawser status'"));
         }
         submit(command, "the cluster has " + groups + " groups", call);
+    }
+
+    /** A server that is down cannot say whether it has room, and could come back to a group that no longer fits. */
+    private void merge(Layout layout, Call call) {
+        List<Integer> down = layout.group(Merges.SURVIVOR).wanted().stream()
+                .filter(store -> !control.paths().isUp(store))
+                .toList();
+        String obstacle = down.isEmpty()
+                ? new Rooms(layout, control.paths()).obstacleToMerge()
+                : "servers %s would hold all data, but are down; start or remove them before merging".formatted(down);
+        boolean isNews = layout.groupCount() > 1 && !layout.merges().isUnderWay();
+        submit(
+                isNews && obstacle != null
+                        ? new Command.Refuse(new Problem(Problem.Code.INVALID, obstacle))
+                        : new MergeStep.Begin(),
+                next -> next.layout().merges().isUnderWay()
+                        ? "the groups are being merged into group 1"
+                        : "the cluster has one data group",
+                call);
     }
 
     private void submit(Command command, String result, Call call) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster's id, in hexadecimal
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
+ * @param merge null unless the groups are being merged
  * @param steps what was last moved and why, the newest first
  */
 public record ClusterStatus(
@@ -25,6 +26,7 @@ public record ClusterStatus(
         ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,
+        @Nullable Merge merge,
         List<Placer.PastStep> steps,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
@@ -33,6 +35,9 @@ public record ClusterStatus(
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest) {
+
+    /** What is left of a merge: the shares that have yet to reach group 1, and the groups that have yet to be retired. */
+    public record Merge(int shares, List<Integer> groups) {}
 
     /** A server. If it did not answer, it is not up, and its figures are 0. */
     public record ServerStatus(

@@ -42,11 +42,11 @@ public record ReadOnlyStatus(ReadOnly order, List<Integer> awaitedGroups, long l
                                     ? ""
                                     : ", but groups " + awaitedGroups + " have yet to confirm that"));
         }
-        List<Integer> refusing = awaitedGroups.stream()
-                .filter(group -> groups.get(group)
-                        .leadersReport()
+        List<Integer> refusing = groups.stream()
+                .filter(group -> group.leadersReport()
                         .filter(report -> report.readOnly().on())
                         .isPresent())
+                .map(group -> group.entry.number())
                 .toList();
         return refusing.isEmpty()
                 ? Optional.empty()

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -51,6 +53,7 @@ final class StatusDigest {
     private final IntPredicate isSlow;
     private final List<Paths.Cut> cuts;
     private final Set<Rooms.Misfit> misfits;
+    private final Rooms rooms;
     private final List<SurveyedGroup> groups;
 
     StatusDigest(
@@ -58,13 +61,15 @@ final class StatusDigest {
             Map<Integer, Survey.Reply> replies,
             IntPredicate isSlow,
             List<Paths.Cut> cuts,
-            Set<Rooms.Misfit> misfits) {
-        this.misfits = misfits;
+            Rooms rooms) {
+        this.rooms = rooms;
+        misfits = rooms.misfits();
         this.isSlow = isSlow;
         this.cuts = cuts;
         this.directory = directory;
         this.replies = replies;
         groups = directory.layout().groups().stream()
+                .filter(group -> !directory.layout().isRetired(group.number()))
                 .map(group -> new SurveyedGroup(group, replies))
                 .toList();
     }
@@ -80,6 +85,7 @@ final class StatusDigest {
                 readOnly(),
                 problems(),
                 isSettled(),
+                merge(),
                 steps(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
@@ -102,12 +108,13 @@ final class StatusDigest {
         // A server that is down, or is no longer a store, discards nothing, and no move goes to it.
         boolean discarding = directory.layout().members().stream()
                 .filter(server -> server.member().store() && replies.containsKey(server.id()))
-                .anyMatch(server ->
-                        groups.stream().anyMatch(group -> group.entry.leaving().contains(server.id())));
+                .anyMatch(server -> directory.layout().groups().stream()
+                        .anyMatch(group -> group.leaving().contains(server.id())));
         Set<Integer> up = replies.keySet();
         Set<Integer> slow = up.stream().filter(isSlow::test).collect(Collectors.toSet());
         StoreSet stores = directory.layout().storeSet();
         return !discarding
+                && !directory.layout().merges().isUnderWay()
                 && !stores.isChanging()
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
@@ -130,6 +137,16 @@ final class StatusDigest {
                 })
                 .map(GroupEntry::number)
                 .toList();
+    }
+
+    private ClusterStatus.@Nullable Merge merge() {
+        List<Integer> all = directory.layout().dataGroups();
+        return directory.layout().merges().isUnderWay()
+                ? new ClusterStatus.Merge(
+                        directory.shares().count()
+                                - directory.shares().inGroup(Merges.SURVIVOR).size(),
+                        all.subList(1, all.size()))
+                : null;
     }
 
     /** Earlier steps may have been taken by other leaders of the directory. */
@@ -267,6 +284,12 @@ final class StatusDigest {
                                 .formatted(
                                         holder.label(), holder.gateway(), holder.share(), holder.heldMicros() / 1_000));
             }
+        }
+        if (directory.layout().merges().phase() == Merges.Phase.MOVING_SHARES
+                && directory.shares().moving().isEmpty()) {
+            Optional.ofNullable(rooms.obstacleToMerge())
+                    .ifPresent(obstacle ->
+                            problems.add("the merge waits, as " + obstacle + ", or run 'hawser merge --call-off'"));
         }
         readOnly().problem(groups).ifPresent(problems::add);
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {

@@ -56,7 +56,7 @@ public final class Founder {
         }
     }
 
-    /** Groups cannot be removed, so too many would end the servers at every start. The others are taken to have this one's memory. */
+    /** Too many groups would end the servers at every start. The others are taken to have this one's memory. */
     private static void requireRoom(ServerConfig config, Founding founding) {
         long stores =
                 Math.max(1, founding.members().stream().filter(Member::store).count());

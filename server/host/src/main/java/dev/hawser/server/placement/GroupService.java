@@ -3,6 +3,7 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -28,6 +29,11 @@ public interface GroupService {
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in its group. */
     default List<ShareEntry> pursueMoves() {
+        return List.of();
+    }
+
+    /** Takes a leader's next steps in a merge, and returns the groups that the directory should retire. */
+    default List<Integer> pursueMerge(Directory directory) {
         return List.of();
     }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class LocalReplicas {
     private final GroupService.Factory services;
     private final Meters meters;
     private final ReplicaLimit limit;
+    private final IntPredicate isWitnessOf;
     private final List<Loop> storeLoops;
     private final Set<Integer> unstartedOnDisk;
     private final Map<Integer, LocalReplica> running = new TreeMap<>();
@@ -53,6 +55,7 @@ public final class LocalReplicas {
     /** The replicas' loops read it. */
     private volatile boolean mayElect;
 
+    /** Takes a test for the retired groups of which this server has seen commits that the survivor has yet to confirm. */
     public LocalReplicas(
             Control control,
             Placer placer,
@@ -60,6 +63,7 @@ public final class LocalReplicas {
             GroupService.Factory services,
             Meters meters,
             ReplicaLimit limit,
+            IntPredicate isWitnessOf,
             List<Loop> storeLoops) {
         this.control = control;
         this.placer = placer;
@@ -67,6 +71,7 @@ public final class LocalReplicas {
         this.services = services;
         this.meters = meters;
         this.limit = limit;
+        this.isWitnessOf = isWitnessOf;
         this.storeLoops = storeLoops;
         unstartedOnDisk = new TreeSet<>(host.groupsOnDisk());
     }
@@ -221,7 +226,7 @@ public final class LocalReplicas {
         int number = group.number();
         LocalReplica replica = running.get(number);
         boolean heldAtStart =
-                number <= first.groupCount() && first.group(number).holders().contains(control.self());
+                number <= first.highestGroup() && first.group(number).holders().contains(control.self());
         return group.isMoving() && !heldAtStart && (replica == null || !replica.hasVoted());
     }
 
@@ -279,9 +284,14 @@ public final class LocalReplicas {
                 .thenCompose(all -> host.close());
     }
 
-    /** Discarding cannot be undone, so it takes both a fresh directory and a replica that sees itself left out. */
+    /** Discarding cannot be undone, so it takes both a fresh directory and a replica that sees itself left out, or the survivor's word. */
     private void discardIfUnwanted(int group, LocalReplica replica, Directory fresh) {
-        if (stopping || fresh.layout().group(group).holders().contains(control.self()) || replica.isCaughtUpVoter()) {
+        boolean isRetired = fresh.layout().isRetired(group);
+        if (stopping
+                || fresh.layout().group(group).holders().contains(control.self())
+                || (isRetired
+                        ? isWitnessOf.test(group) || host.forkedGroups().contains(group)
+                        : replica.isCaughtUpVoter())) {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);
@@ -291,7 +301,8 @@ public final class LocalReplicas {
             return;
         }
         replica.tell(supervisor -> {
-            boolean discarded = supervisor.discardIfObsolete(toldToLeave, entry);
+            boolean discarded =
+                    isRetired ? supervisor.discardRetired() : supervisor.discardIfObsolete(toldToLeave, entry);
             control.loop().execute(() -> {
                 going.remove(group);
                 if (discarded) {

@@ -9,6 +9,7 @@ import dev.hawser.replication.ReplicaStatus.Role;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
@@ -123,7 +124,19 @@ final class ReplicaSupervisor {
         if (!replica.isKeptBy(entry.holders())) {
             return false;
         }
-        LOG.info("Discarding this server's replica of group {}, which has moved", group);
+        return discard("moved");
+    }
+
+    /** Discards a replica of a retired group, and tells whether it did. One that may hold the last copy of some commits stays, as above. */
+    boolean discardRetired() {
+        if (replica.isOutlived()) {
+            replica.stop();
+        }
+        return replica.status().role() != Role.STOPPED && discard("been merged");
+    }
+
+    private boolean discard(String reason) {
+        LOG.info("Discarding this server's replica of group {}, which has {}", group, reason);
         replica.discard();
         close();
         return true;
@@ -142,7 +155,9 @@ final class ReplicaSupervisor {
         onStatus.accept(status);
         passOnFloor();
         Directory directory = control.copy().latest();
-        if (status.role() != Role.LEADER || directory == null) {
+        if (status.role() != Role.LEADER
+                || directory == null
+                || directory.layout().isRetired(group)) {
             if (!stopping) {
                 // A server that is stopping hands over before its heartbeat says so, and must not be handed the lead
                 // straight back.
@@ -159,6 +174,7 @@ final class ReplicaSupervisor {
             return;
         }
         service.pursueMoves().forEach(share -> tell(new Command.EndMove(share.id(), share.moves() + 1, group)));
+        service.pursueMerge(directory).forEach(merged -> tell(new MergeStep.Retire(merged)));
         GroupEntry entry = directory.layout().group(group);
         if (mustSettle(entry) || !hasWantedVoters(status, entry)) {
             // An old copy could undo a move that has finished, so the voters change only on a fresh one.
@@ -177,7 +193,8 @@ final class ReplicaSupervisor {
         if (directory != null && !closed) {
             // Until the directory knows of its first leader, an added group could start again from empty disks.
             GroupEntry entry = directory.layout().group(group);
-            service.holdBack(entry.addedIn() != 0 && !entry.led());
+            service.holdBack(
+                    (entry.addedIn() != 0 && !entry.led()) || directory.layout().isRetired(group));
         }
         if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
@@ -189,7 +206,11 @@ final class ReplicaSupervisor {
         }
         // The directory's own group would wait for itself, so it goes by the newest version that has been heard.
         boolean hasReadDirectory = group == Directory.GROUP || hasReadAfresh;
-        if (hasReadDirectory && directory != null && !closed && mayElect.getAsBoolean()) {
+        if (hasReadDirectory
+                && directory != null
+                && !closed
+                && mayElect.getAsBoolean()
+                && !directory.layout().isRetired(group)) {
             replica.learn(directory.layout().group(group).floor());
         }
     }
@@ -204,7 +225,7 @@ final class ReplicaSupervisor {
     /** The directory is fresh only for the term in which it was asked for, as another leader may have ended a later move since. */
     private void step(Directory fresh, int term) {
         ReplicaStatus status = replica.status();
-        if (!leads(status, term)) {
+        if (!leads(status, term) || fresh.layout().isRetired(group)) {
             return;
         }
         GroupEntry entry = fresh.layout().group(group);

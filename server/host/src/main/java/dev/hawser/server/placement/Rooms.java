@@ -1,8 +1,8 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import dev.hawser.server.peers.Paths;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Works out from the servers' heartbeats which replicas would not fit where. */
 public final class Rooms {
@@ -67,6 +68,29 @@ public final class Rooms {
                 .toList();
     }
 
+    /** Says which store of the survivor lacks the room to finish a merge, and what to do, or returns null. */
+    public @Nullable String obstacleToMerge() {
+        for (int store : layout.group(Merges.SURVIVOR).wanted()) {
+            Room room = paths.roomOf(store);
+            long moreBytes = arrivingBytes(store, room);
+            long heldTwiceBytes = 0;
+            for (GroupEntry group : dataGroups()) {
+                long bytes = group.number() == Merges.SURVIVOR ? 0 : costOf(group, room) - room.bytesPerReplica();
+                if (group.wanted().contains(store)) {
+                    heldTwiceBytes = Math.max(heldTwiceBytes, bytes);
+                } else {
+                    moreBytes += bytes;
+                }
+            }
+            if (!room.staysBelow(PLANNED_PERCENT, moreBytes + heldTwiceBytes)) {
+                long neededBytes = (room.dataBytes() + moreBytes + heldTwiceBytes) / PLANNED_PERCENT * 100;
+                return "server %d has no room for the data of all groups. Restart it with a 'memory' of over %dm, or delete data"
+                        .formatted(store, (neededBytes >> 20) + 1);
+            }
+        }
+        return null;
+    }
+
     private long mostReplicasOn(int store, long groups) {
         List<Integer> stores = layout.activeStores();
         long evenPart = groups * layout.replicas() / stores.size();
@@ -93,6 +117,6 @@ public final class Rooms {
     }
 
     private List<GroupEntry> dataGroups() {
-        return layout.groups().subList(Directory.GROUP + 1, layout.groups().size());
+        return layout.dataGroups().stream().map(layout::group).toList();
     }
 }

@@ -61,6 +61,7 @@ public final class SlowLeaders {
         if (leading.roundMicros() == 0) {
             return;
         }
+        byGroup.keySet().removeIf(paths::isRetired);
         Pace before = byGroup.get(leading.group());
         long slowMicros = before != null && before.server == server ? before.slowMicros : 0;
         slowMicros += isSlowerThanOthers(server, leading) ? silence.tickMicros() : -silence.tickMicros();

@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.OfflineDirectory;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
@@ -43,6 +44,10 @@ public final class Rebuild {
     private final List<SealedFolder> folders;
     private final OfflineDirectory directory = new OfflineDirectory();
     private final NavigableMap<Integer, OfflineGroup> groups = new TreeMap<>();
+
+    /** The retired groups. They are a part of the survivor's state, and have no log. */
+    private final Map<Integer, OfflineGroup> retired = new TreeMap<>();
+
     private final List<Survivors> survivors = new ArrayList<>();
     private final NavigableMap<Integer, List<String>> doubts = new TreeMap<>();
     private final long lastTime;
@@ -61,7 +66,7 @@ public final class Rebuild {
         lastTime = findLastTime();
         groups.values().forEach(group -> group.leapTo(lastTime + LEAP_MICROS));
         losses = reconcile();
-        groups.values().forEach(group -> group.begin(groups.size()));
+        withRetired().values().forEach(group -> group.begin(directory().layout().highestGroup()));
     }
 
     public Losses losses() {
@@ -102,7 +107,12 @@ public final class Rebuild {
                 directory.successor(cluster, members, replicas, this::startOf, lastTime + LEAP_MICROS, closed);
         List<Archive.Source> checkpoints = new ArrayList<>();
         checkpoints.add(sink -> sink.accept(OfflineDirectory.checkpointOf(first)));
-        for (OfflineGroup group : groups.values()) {
+        for (int number = 1; number <= directory().layout().highestGroup(); number++) {
+            OfflineGroup group = groups.get(number);
+            if (group == null) {
+                checkpoints.add(sink -> {});
+                continue;
+            }
             checkpoints.add(sink -> {
                 StateMachine.Checkpoint checkpoint = group.checkpoint();
                 for (byte[] chunk = checkpoint.nextChunk(); chunk != null; chunk = checkpoint.nextChunk()) {
@@ -169,27 +179,48 @@ public final class Rebuild {
     private void replay(GroupEntry entry) throws IOException {
         int number = entry.number();
         var replicas = new Survivors(number, folders);
-        var group = new OfflineGroup(number, entry.bornAfter(), replicas.committedIndex());
         survivors.add(replicas);
+        if (retired.containsKey(number)) {
+            askWitnesses(number, retired.get(number));
+            if (replicas.isForked()) {
+                doubt(number, List.of());
+            }
+            return;
+        } else if (directory().layout().isRetired(number)) {
+            directory.revive(number);
+            doubt(Merges.SURVIVOR, List.of("It lacks groups that were merged into it."));
+        }
+        var group = new OfflineGroup(number, entry.bornAfter(), replicas.committedIndex());
         groups.put(number, group);
         replicas.replay(group);
+        retired.putAll(group.keepRetiredGroups(directory().layout()::isRetired));
         // An added group serves nobody until the directory knows of its first leader.
         if (entry.addedIn() == 0 || entry.led() || doubts.containsKey(Directory.GROUP)) {
             doubt(number, replicas.doubts(entry));
-            for (SealedFolder witness : folders) {
-                for (Progress seen : witness.memory().commits()) {
-                    if (seen.bookmark().group() == number && group.hasLost(seen)) {
-                        doubt(number, List.of("Server %d has seen it commit more.".formatted(witness.server())));
-                        if (!group.endsInEraOf(seen)) {
-                            group.distrustTimes();
-                        }
-                    }
-                }
-            }
+            askWitnesses(number, group);
             if (doubts.containsKey(number) && replicas.mayHaveGoneOn()) {
                 group.distrustTimes();
             }
         }
+    }
+
+    private void askWitnesses(int number, OfflineGroup group) {
+        for (SealedFolder witness : folders) {
+            for (Progress seen : witness.memory().commits()) {
+                if (seen.bookmark().group() == number && group.hasLost(seen)) {
+                    doubt(number, List.of("Server %d has seen it commit more.".formatted(witness.server())));
+                    if (!group.endsInEraOf(seen)) {
+                        group.distrustTimes();
+                    }
+                }
+            }
+        }
+    }
+
+    private NavigableMap<Integer, OfflineGroup> withRetired() {
+        var all = new TreeMap<>(groups);
+        all.putAll(retired);
+        return all;
     }
 
     private long findLastTime() {
@@ -207,7 +238,7 @@ public final class Rebuild {
 
     /** What one group knows of another can show a loss that no folder admits to, such as that of volumes which were all rolled back. */
     private Losses reconcile() {
-        var votes = new OfflineVotes(groups);
+        var votes = new OfflineVotes(withRetired());
         // This comes first, as the decisions make the logs longer.
         Set<Integer> shortLogs = votes.findShortLogs();
         shortLogs.forEach(group -> doubt(group, List.of("It has told other groups of more than its log has.")));
@@ -234,7 +265,7 @@ public final class Rebuild {
                         shares.stream()
                                 .flatMap(share -> share.possibleHolders().stream())
                                 .mapToInt(group -> group))
-                .filter(group -> group > groups.size())
+                .filter(group -> group > directory().layout().highestGroup())
                 .forEach(group -> doubt(group, List.of()));
         List<Losses.Group> lossy = new ArrayList<>();
         for (Map.Entry<Integer, List<String>> doubted : doubts.entrySet()) {
@@ -288,7 +319,13 @@ public final class Rebuild {
     }
 
     private void doubt(int group, List<String> reasons) {
-        boolean isUnknown = group > directory().layout().groupCount();
+        if (retired.containsKey(group)) {
+            // The survivor's shares have gone on from what that group lacked.
+            Objects.requireNonNull(groups.get(Merges.SURVIVOR)).distrustTimes();
+            doubt(Merges.SURVIVOR, List.of("Group %d had lost commits before it was merged into it.".formatted(group)));
+            return;
+        }
+        boolean isUnknown = group > directory().layout().highestGroup();
         if (isUnknown) {
             doubt(Directory.GROUP, List.of("It lacks groups that were added."));
         }

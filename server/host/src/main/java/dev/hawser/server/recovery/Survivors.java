@@ -84,7 +84,7 @@ final class Survivors {
                     .formatted(sound, voters.size(), sound == 1 ? "is" : "are"));
             doubts.addAll(flaws);
         }
-        if (replicas.stream().anyMatch(replica -> replica.log.forked())) {
+        if (isForked()) {
             doubts.add("It has gone on from old disks, without commits that a server or a client has seen.");
         }
         if (last().isBefore(entry.floor())) {
@@ -95,6 +95,10 @@ final class Survivors {
                 .forEach(replica -> doubts.add(
                         "Server %d knows of entries that the best log lacks.".formatted(replica.folder.server())));
         return doubts;
+    }
+
+    boolean isForked() {
+        return replicas.stream().anyMatch(replica -> replica.log.forked());
     }
 
     /** Tells whether the best log may lack entries in its middle, as the group has served from old disks. */

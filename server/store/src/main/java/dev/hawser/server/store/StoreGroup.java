@@ -9,6 +9,7 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
@@ -23,6 +24,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.feed.FollowerFeeds;
+import dev.hawser.server.store.leader.EndedLeader;
 import dev.hawser.server.store.leader.Leader;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupCheckpoint;
@@ -45,12 +47,14 @@ public final class StoreGroup {
     private @Nullable Replica replica;
     private @Nullable Leader leader;
     private @Nullable FollowerFeeds following;
+    private @Nullable EndedLeader endedLeader;
     private @Nullable Timer aging;
     private @Nullable Timer tidying;
     private @Nullable Shares shares;
 
     private long commits;
     private long denials;
+    private int ledTerm;
     private long droppedBytesOfEarlierStates;
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
@@ -96,6 +100,8 @@ public final class StoreGroup {
                 context.sendToReplica(
                         server,
                         new ToGroup.Version(ask.request(), context.roster().risingVersion()));
+            } else if (endedLeader != null) {
+                endedLeader.handle(server, message);
             } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
             } else if (FollowerFeeds.takes(message) && mayFeedAsFollower()) {
@@ -126,6 +132,11 @@ public final class StoreGroup {
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
     public List<ShareEntry> pursueMoves() {
         return leader == null || shares == null ? List.of() : leader.pursueMoves(shares);
+    }
+
+    /** Takes a leader's next steps in a merge, and returns the groups whose final states it has logged. */
+    public List<Integer> pursueMerge(Directory directory) {
+        return leader == null || isHeldBack ? List.of() : leader.pursueMerge(directory);
     }
 
     public GroupReport report() {
@@ -168,7 +179,7 @@ public final class StoreGroup {
     /** That takes a gateway, and all leaders. The directory's does not announce itself, but a replica is fit to lead only while it has one. */
     private boolean canIdsBeResolved() {
         Paths paths = context.paths();
-        return IntStream.rangeClosed(1, context.roster().groupCount())
+        return IntStream.rangeClosed(1, context.roster().highestGroup())
                         .allMatch(group -> paths.group(group).isAnnounced())
                 && context.roster().servers().stream().anyMatch(server -> paths.isFitToLead(server, 0))
                 && paths.isAnyGatewayServing();
@@ -198,6 +209,10 @@ public final class StoreGroup {
     }
 
     private void stopLeading() {
+        if (endedLeader != null) {
+            endedLeader.stop();
+            endedLeader = null;
+        }
         if (leader != null) {
             leader.stop();
             leader = null;
@@ -215,6 +230,9 @@ public final class StoreGroup {
     private final class Machine implements StateMachine {
         @Override
         public void apply(long index, byte[] command) {
+            if (state.isFinal()) {
+                return;
+            }
             Applier.Result result = Applier.apply(state, index, command);
             context.clock().onLogged(state.last());
             tail.add(result.step(), context.nowMicros());
@@ -225,6 +243,9 @@ public final class StoreGroup {
             countData();
             // Only the leader knows of the noes that need no record.
             countDenials(leader != null ? leader.onApplied(result) : result.votes());
+            if (state.isFinal() && leader != null) {
+                onLead(ledTerm);
+            }
         }
 
         @Override
@@ -273,6 +294,11 @@ public final class StoreGroup {
         public void onLead(int term) {
             stopLeading();
             following = null;
+            ledTerm = term;
+            if (state.isFinal()) {
+                endedLeader = new EndedLeader(context, state, Objects.requireNonNull(replica), term);
+                return;
+            }
             leader = new Leader(context, state, tail, Objects.requireNonNull(replica), term);
             leader.start();
             // Its first attempts must not reach a share whose move the log has lost.

@@ -16,6 +16,7 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A cluster of one server, which hands the mailbox that was opened last whatever is sent to one of its kind. */
 public final class LoneServer implements Mesh, Roster {
@@ -86,7 +87,12 @@ public final class LoneServer implements Mesh, Roster {
     }
 
     @Override
-    public int groupCount() {
+    public List<Integer> dataGroups() {
+        return IntStream.rangeClosed(1, highestGroup()).boxed().toList();
+    }
+
+    @Override
+    public int highestGroup() {
         return 2;
     }
 }

@@ -90,14 +90,17 @@ public final class Disaster {
         for (int left = dice.between(2, 4); left > 0; left--) {
             crowd.add();
         }
-        Operator operator = dice.chance(0.3) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
+        boolean merges = dice.chance(0.2);
+        Operator operator = merges
+                ? Operator.merging(cluster, dice.fork(), stage.firstShares())
+                : dice.chance(0.35) ? new Operator(cluster, dice.fork(), false, stage::planShares) : null;
         var nemesis = new Nemesis(cluster, crowd, dice.fork(), () -> operator != null && !operator.isDone());
         Mover mover = cluster.shape().groups() > 1 && dice.chance(0.5)
                 ? new Mover(cluster, stage.firstShares(), dice.fork())
                 : null;
         // A replica moves only to a server that has been up for five seconds.
-        timeline.runFor(
-                dice.scaled(Micros.ofMillis(500), Micros.ofSeconds(4)) + (operator == null ? 0 : Micros.ofSeconds(5)));
+        timeline.runFor(dice.scaled(Micros.ofMillis(500), Micros.ofSeconds(4))
+                + (operator == null ? 0 : Micros.ofSeconds(merges ? 1 : 5)));
         if (operator != null) {
             operator.giveUp();
         }
@@ -129,7 +132,7 @@ public final class Disaster {
             mover.stop();
         }
 
-        return mover != null;
+        return mover != null || merges;
     }
 
     /** A server that has been removed never is. */

@@ -6,6 +6,7 @@ import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.faults.Operator;
 import dev.hawser.simulation.workload.Plan;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** An operator changes a healthy cluster, and a process that commits all the while notices nothing but delay. */
 public final class Maintenance {
@@ -23,9 +24,14 @@ public final class Maintenance {
             return;
         }
         stage.timeline().note(() -> "act: maintenance");
+        playWith(() -> new Operator(cluster, stage.dice().fork(), true, stage::planShares));
+    }
+
+    void playWith(Supplier<Operator> work) {
+        SimulatedCluster cluster = stage.cluster();
         List<String> shares = List.copyOf(stage.shares());
         SimulatedClient client = cluster.connect(shares);
-        var operator = new Operator(cluster, stage.dice().fork(), true, stage::planShares);
+        Operator operator = work.get();
         long endMicros = stage.timeline().nowMicros() + MAX_MICROS;
         while (!operator.isDone() && stage.timeline().nowMicros() < endMicros) {
             Plan plan =

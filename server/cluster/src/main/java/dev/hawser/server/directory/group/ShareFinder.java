@@ -108,7 +108,7 @@ public final class ShareFinder {
     private List<Integer> lostGroups() {
         Directory directory = copy.latest();
         return IntStream.rangeClosed(
-                        1, directory == null ? 0 : directory.layout().groupCount())
+                        1, directory == null ? 0 : directory.layout().highestGroup())
                 .filter(group -> paths.group(group).seemsLost())
                 .boxed()
                 .toList();

@@ -170,7 +170,7 @@ public final class Resolver {
 
         void askWithoutDirectory() {
             askedAtMicros = routes.loop().nowMicros();
-            for (int group = 1; group <= catalog.groupCount(); group++) {
+            for (int group = 1; group <= catalog.highestGroup(); group++) {
                 if (group == Findings.WITNESS && mayDoWithoutDirectory()) {
                     routes.send(group, new ToGroup.Fence(routes.lane(), question, isWide));
                 } else {
@@ -219,9 +219,9 @@ public final class Resolver {
                 startedAtMicros = routes.loop().nowMicros();
                 pursued.add(this);
             } else if (fenced.group() == Findings.WITNESS
-                    && fenced.mostGroups() <= catalog.groupCount()
+                    && fenced.mostGroups() <= catalog.highestGroup()
                     && mayDoWithoutDirectory()) {
-                onGroupsCounted(catalog.groupCount());
+                onGroupsCounted(catalog.highestGroup());
             }
             if (!pursued.contains(this) || !Objects.requireNonNull(findings).add(fenced)) {
                 return;

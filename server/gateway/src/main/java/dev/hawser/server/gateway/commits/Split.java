@@ -73,7 +73,7 @@ final class Split {
         if (groups.get(0) == Findings.WITNESS || parts.writeNothing()) {
             return 0;
         }
-        if (youngest > catalog.groupCount()) {
+        if (youngest > catalog.highestGroup()) {
             return youngest;
         }
         for (int group : groups) {

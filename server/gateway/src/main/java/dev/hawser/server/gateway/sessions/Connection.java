@@ -177,7 +177,7 @@ final class Connection implements Link.Listener {
         Hub hub = services.routes().hub();
         long round = hub.round();
         if (services.routes().isImpossible(hello.view())) {
-            for (int group = 1; group <= services.catalog().groupCount(); group++) {
+            for (int group : services.catalog().dataGroups()) {
                 hub.askLatestSoon(hub.progress(group));
             }
         }

@@ -85,7 +85,7 @@ final class Forgetting {
     /** A group that has yet to decide an attempt will ask about it, and must not be told that a yes was a no. */
     private long settledEverywhere() {
         long settled = state.settled();
-        int groups = Math.max(context.roster().groupCount(), state.highestPartner());
+        int groups = Math.max(context.roster().highestGroup(), state.highestPartner());
         for (int group = 1; group <= groups; group++) {
             Paths.Leader leader = context.paths().leaderOf(group);
             settled = Math.min(settled, leader == null ? 0 : leader.settled());

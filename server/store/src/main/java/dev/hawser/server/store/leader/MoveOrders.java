@@ -92,6 +92,11 @@ final class MoveOrders {
         return ended;
     }
 
+    /** Tells whether it has just been given these shares, and its log has every move that has ended in them. */
+    boolean hasAllMovesOf(Shares shares) {
+        return shares == agreed;
+    }
+
     /** The answer waits for a batch, as a deposed leader cannot speak for its group. */
     void onAsk(ToGroup.AskHolding ask) {
         if (!batcher.isFull()) {

@@ -238,11 +238,11 @@ final class VoteExchange {
     }
 
     private void sendByDetour(int to, ToGroup.Ballot ballot) {
-        int groups = context.roster().groupCount();
-        if (groups > 2) {
+        List<Integer> groups = context.roster().dataGroups();
+        if (groups.size() > 2) {
             int via;
             do {
-                via = 1 + context.loop().random().nextInt(groups);
+                via = groups.get(context.loop().random().nextInt(groups.size()));
             } while (via == to || via == context.group());
             context.sendToGroup(via, new ToGroup.Detour(via, to, ballot));
         }

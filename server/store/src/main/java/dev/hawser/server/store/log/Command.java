@@ -12,6 +12,7 @@ import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Decided;
+import dev.hawser.server.peers.FinalPiece;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
 import java.util.ArrayList;
@@ -274,6 +275,22 @@ public sealed interface Command {
         }
     }
 
+    /** Makes this batch the group's last, unless an attempt is still prepared after it. Later batches are void. */
+    record EndGroup() implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(120);
+        }
+    }
+
+    /** Adds a piece to the final state of a group that is being merged into this one. */
+    record TakeFinalState(FinalPiece piece) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            piece.write(out.writeByte(121));
+        }
+    }
+
     /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
     record BeginEra(long id) implements Command {
         @Override
@@ -364,6 +381,8 @@ public sealed interface Command {
             case 110 -> new NotePartner(Decided.read(in));
             case 112 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));
             case 111 -> new Deny(AttemptId.read(in), Denial.read(in), Acknowledgement.read(in));
+            case 120 -> new EndGroup();
+            case 121 -> new TakeFinalState(FinalPiece.read(in));
             default -> throw new MalformedException("unknown kind of command " + kind);
         };
     }

@@ -33,6 +33,7 @@ public final class Applier {
     private final List<Seal> seals = new ArrayList<>(0);
     private final List<Integer> deletedNow = new ArrayList<>(0);
     private int commitCount;
+    private boolean endsGroup;
 
     Applier(GroupState state, long index, long stamp) {
         invariant(index > state.index, "batch %s follows %s", index, state.index);
@@ -88,6 +89,7 @@ public final class Applier {
         long lowestBefore = closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
         state.index = index;
+        state.isFinal = endsGroup && state.undecided.all().isEmpty();
         return new Result(votes, step, commitCount);
     }
 
@@ -134,6 +136,7 @@ public final class Applier {
             state.deletionVersion = Math.max(state.deletionVersion, note.version());
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
+            state.retiredGroups.raiseFloors(forget.floor(), forget.longFloor());
             state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
             state.ages.forgetBefore(forget.longFloor());
         } else if (command instanceof Command.Acknowledge last) {
@@ -157,6 +160,10 @@ public final class Applier {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
             state.moves.free(free.share(), free.move());
+        } else if (command instanceof Command.EndGroup) {
+            endsGroup = true;
+        } else if (command instanceof Command.TakeFinalState take) {
+            state.retiredGroups.take(take.piece());
         } else if (command instanceof Command.Retired retired) {
             state.pastForces.replay(retired, seals);
         } else {

@@ -206,6 +206,8 @@ public final class Decider {
             } else if (command instanceof Command.SealShare seal) {
                 decided.noteMoving(seal.share());
                 reach(decided.last + 1);
+            } else if (command instanceof Command.TakeFinalState take) {
+                reach(take.piece().highestTime());
             } else if (command instanceof Command.TakePiece take) {
                 decided.noteMoving(take.piece().share());
                 if (take.piece().sealed()) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's state, frozen, as chunks that each start with their kind: one header, whether it is read-only, then the prepared attempts, the ledger,
- * the shares and their moves. Freezing copies no objects, so it does not stall commits.
+ * the shares and their moves, and the groups that were merged into it. Freezing copies no objects, so it does not stall commits.
  */
 public final class GroupCheckpoint implements StateMachine.Checkpoint {
     private static final int VERSION = 2;
@@ -33,7 +33,10 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         PLACE,
         SHARE_IN_TRANSIT,
         READ_ONLY,
-        LIBRARY_IDS
+        LIBRARY_IDS,
+        FINAL,
+        RETIRED_GROUP,
+        ARRIVING_GROUP
     }
 
     private interface Chunks {
@@ -52,6 +55,36 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
     private Chunks chunks = out -> false;
 
     public GroupCheckpoint(GroupState state, int chunkBytes) {
+        addAllButShares(state, chunkBytes);
+        state.shares.forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
+        state.moves.inTransit.forEach(
+                (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
+        List<byte[]> places = new ArrayList<>();
+        state.moves.places.forEach((id, place) -> places.add(encode(out -> place.write(out.writeVarint(id)))));
+        add(prefix(Kind.PLACE), places.iterator());
+        state.retiredGroups.whole.forEach(
+                (group, its) -> nest(prefix(Kind.RETIRED_GROUP).writeVarint(group), its, chunkBytes));
+        state.retiredGroups.arriving.forEach(
+                (group, its) -> nest(prefix(Kind.ARRIVING_GROUP).writeVarint(group), its, chunkBytes));
+    }
+
+    private GroupCheckpoint() {}
+
+    /** Freezes what the survivor of a merge must keep of a group. */
+    public static GroupCheckpoint withoutShares(GroupState state, int chunkBytes) {
+        var checkpoint = new GroupCheckpoint();
+        checkpoint.addAllButShares(state, chunkBytes);
+        return checkpoint;
+    }
+
+    private void nest(ByteWriter start, GroupState other, int chunkBytes) {
+        byte[] outer = start.toArray();
+        for (Source source : withoutShares(other, chunkBytes).sources) {
+            sources.add(new Source(encode(out -> out.writeRaw(outer).writeRaw(source.prefix())), source.chunks()));
+        }
+    }
+
+    private void addAllButShares(GroupState state, int chunkBytes) {
         var header = new ByteWriter()
                 .writeVarint(VERSION)
                 .writeVarint(state.index)
@@ -73,12 +106,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
         add(prefix(Kind.LIBRARY_IDS), state.ledger.chunksOfLibraryIds(chunkBytes));
-        state.shares.forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
-        state.moves.inTransit.forEach(
-                (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
-        List<byte[]> places = new ArrayList<>();
-        state.moves.places.forEach((id, place) -> places.add(encode(out -> place.write(out.writeVarint(id)))));
-        add(prefix(Kind.PLACE), places.iterator());
+        if (state.isFinal) {
+            add(prefix(Kind.FINAL), List.of(new byte[0]).iterator());
+        }
     }
 
     @Override
@@ -96,8 +126,11 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
 
     /** Adds one chunk to a state that started empty. */
     public static void load(GroupState state, byte[] chunk) {
+        load(state, new ByteReader(chunk));
+    }
+
+    static void load(GroupState state, ByteReader in) {
         state.closed = null;
-        var in = new ByteReader(chunk);
         switch (in.readEnum(Kind.values())) {
             case HEADER -> {
                 ByteReader.require(in.readInt() == VERSION, "the checkpoint was written by another version of Hawser");
@@ -117,6 +150,11 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                     state.batchNumber = in.readVarint();
                 }
             }
+            case FINAL -> state.isFinal = true;
+            case RETIRED_GROUP ->
+                load(state.retiredGroups.whole.computeIfAbsent(in.readInt(), group -> new GroupState(0)), in);
+            case ARRIVING_GROUP ->
+                load(state.retiredGroups.arriving.computeIfAbsent(in.readInt(), group -> new GroupState(0)), in);
             case READ_ONLY -> state.readOnly = ReadOnly.read(in);
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);

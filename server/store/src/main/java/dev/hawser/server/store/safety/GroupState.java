@@ -37,6 +37,7 @@ public final class GroupState extends GroupView {
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
     final PastForces pastForces = new PastForces(this);
+    final RetiredGroups retiredGroups = new RetiredGroups();
     final long bornAfter;
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
@@ -51,6 +52,7 @@ public final class GroupState extends GroupView {
     int highestPartner;
     long deletionVersion;
     Eras eras = Eras.NONE;
+    boolean isFinal;
 
     /** Group 1 hears of each growth before it takes place. This is the highest number of groups that it has heard of, or 0. */
     int expectedGroups;
@@ -78,6 +80,20 @@ public final class GroupState extends GroupView {
     /** Returns the index of the last batch applied, or 0. */
     public long index() {
         return index;
+    }
+
+    /** Tells whether the group has ended its log, so that no batch may be applied any more. */
+    public boolean isFinal() {
+        return isFinal;
+    }
+
+    public RetiredGroups retiredGroups() {
+        return retiredGroups;
+    }
+
+    /** Returns how far the log of this group has been applied. */
+    public Bookmark bookmark(int group) {
+        return new Bookmark(group, eras.at(index), index);
     }
 
     public Eras eras() {
@@ -152,7 +168,7 @@ public final class GroupState extends GroupView {
                 through = Math.min(through, prepared.proposal() - 1);
             }
         }
-        return new Decided(new Bookmark(group, eras.at(index), index), through, parked);
+        return new Decided(bookmark(group), through, parked);
     }
 
     /** See {@link Ledger#awaitedPartners}. */
@@ -252,7 +268,8 @@ public final class GroupState extends GroupView {
         long deleteBytes =
                 shares.values().stream().mapToLong(ShareObjects::deleteBytes).sum();
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
-        return new Heap.Use(heldBytes() - deleteBytes, 2 * deleteBytes + ledger.heldBytes());
+        return new Heap.Use(
+                heldBytes() - deleteBytes, 2 * deleteBytes + ledger.heldBytes() + retiredGroups.heldBytes());
     }
 
     public int shareCount() {
@@ -305,7 +322,10 @@ public final class GroupState extends GroupView {
         } else if (ledger.hasExpired(id)) {
             finding = ToLane.Finding.EXPIRED;
         } else {
-            finding = adopter == 0 || adopter == ledger.adopterOf(id) ? ToLane.Finding.NOTHING : ToLane.Finding.TAKEN;
+            // A group that has ended can log no adoption, and needs none, as no attempt passes there.
+            finding = adopter == 0 || isFinal || adopter == ledger.adopterOf(id)
+                    ? ToLane.Finding.NOTHING
+                    : ToLane.Finding.TAKEN;
         }
         return new ToLane.Fenced(question, group, finding, time, ledger.committedAttemptOf(id), mostGroups(), 0);
     }

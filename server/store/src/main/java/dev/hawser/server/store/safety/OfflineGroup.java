@@ -6,6 +6,9 @@ import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.store.log.Command;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** A data group's state during a recovery. It is replayed, reconciled with the other groups, and written as a checkpoint. */
 public final class OfflineGroup implements SealedLog.Player {
@@ -18,14 +21,31 @@ public final class OfflineGroup implements SealedLog.Player {
     private boolean mayHaveGoneOn;
 
     /** The partners' words on which commits were forgotten before the replay began. */
-    List<Decided> wordsInCheckpoint = List.of();
+    List<Decided> wordsInCheckpoint;
 
     /** Takes the index up to which the log that will be replayed is known to be committed. */
     public OfflineGroup(int number, long bornAfter, long committedIndex) {
+        this(number, new GroupState(bornAfter), committedIndex);
+    }
+
+    private OfflineGroup(int number, GroupState state, long committedIndex) {
         this.number = number;
-        this.state = new GroupState(bornAfter);
+        this.state = state;
         this.committedIndex = committedIndex;
         state.ledger.keepSharedCommits();
+        wordsInCheckpoint = List.copyOf(state.ledger.partnersWords());
+    }
+
+    /**
+     * Returns those of the retired groups whose final states this one has, by number. It drops all other final states, as their groups
+     * go on in the new cluster, and end again there.
+     */
+    public Map<Integer, OfflineGroup> keepRetiredGroups(IntPredicate isRetired) {
+        state.retiredGroups.arriving.clear();
+        state.retiredGroups.whole.keySet().removeIf(group -> !isRetired.test(group));
+        Map<Integer, OfflineGroup> kept = new TreeMap<>();
+        state.retiredGroups.whole.forEach((group, its) -> kept.put(group, new OfflineGroup(group, its, its.index)));
+        return kept;
     }
 
     @Override
@@ -39,7 +59,9 @@ public final class OfflineGroup implements SealedLog.Player {
         if (index > committedIndex) {
             completeThrough = completeThrough();
         }
-        Applier.apply(state, index, command);
+        if (!state.isFinal) {
+            Applier.apply(state, index, command);
+        }
     }
 
     /**
@@ -85,9 +107,11 @@ public final class OfflineGroup implements SealedLog.Player {
         return state.objectCount();
     }
 
-    /** Applies commands as if the group had logged them next. */
+    /** Applies commands as if the group had logged them next, unless it is retired. */
     void log(List<Command> commands) {
-        log(state.last, commands);
+        if (!state.isFinal) {
+            log(state.last, commands);
+        }
     }
 
     private void log(long stamp, List<Command> commands) {
@@ -100,6 +124,7 @@ public final class OfflineGroup implements SealedLog.Player {
      * a process whose view is there would miss an entry below it.
      */
     public void leapTo(long startTime) {
+        state.isFinal = false;
         log(startTime, List.of());
     }
 

@@ -85,8 +85,10 @@ public final class OfflineShares {
         }
         for (Map.Entry<Integer, Set<Integer>> share : groupsByShare.entrySet()) {
             int id = share.getKey();
-            List<OfflineGroup> concerned =
-                    share.getValue().stream().map(this::group).toList();
+            List<OfflineGroup> concerned = share.getValue().stream()
+                    .filter(groups::containsKey)
+                    .map(this::group)
+                    .toList();
             if (deleted.contains(id)) {
                 concerned.forEach(group -> group.log(List.of(new Command.Delete(id, IdRanges.NONE))));
             } else {

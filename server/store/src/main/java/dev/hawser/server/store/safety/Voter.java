@@ -66,6 +66,13 @@ public final class Voter {
         return new Vote.No(Moves.MOVED.denial());
     }
 
+    /** Returns the vote of a group that has ended its log. No attempt can pass there any more, so its no needs no record. */
+    public static Vote finalVoteOn(AttemptId attempt, GroupState ended) {
+        invariant(ended.isFinal, "a group that goes on at index %s votes without its log", ended.index);
+        Vote earlier = ended.voteOn(attempt);
+        return earlier != null ? earlier : new Vote.No(Moves.MOVED.denial());
+    }
+
     /**
      * Returns the command that has the log vote on an attempt. If all the other groups have voted yes already, this group's vote is
      * the decision, and the command then carries their highest proposal so that it can commit at once.
