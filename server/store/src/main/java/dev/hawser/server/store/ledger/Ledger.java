@@ -117,6 +117,11 @@ public final class Ledger {
         return reason == null ? null : new Vote.No(Denial.of(reason));
     }
 
+    /** Brings into the processor's cache what is about to be asked or recorded of these ids. */
+    public void prefetch(List<TxId> ids) {
+        libraryIds.prefetch(ids);
+    }
+
     /** Returns the time at which some attempt of the id committed, or 0 if there is no record of that. */
     public long commitTimeOf(TxId id) {
         for (Verdict verdict : verdictsOn(id)) {
@@ -335,7 +340,7 @@ public final class Ledger {
     }
 
     private List<Verdict> loggedVerdictsOn(TxId id) {
-        OriginLog log = logs.get(Origin.of(id));
+        OriginLog log = logs.isEmpty() ? null : logs.get(Origin.of(id));
         if (log == null) {
             return List.of();
         }

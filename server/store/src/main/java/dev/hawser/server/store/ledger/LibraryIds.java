@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,6 +40,13 @@ final class LibraryIds {
     private static final class OfOrigin {
         final BirthRanges delivered = new BirthRanges();
         final VerdictsByBirth verdicts = new VerdictsByBirth();
+        final long owner;
+        final long number;
+
+        OfOrigin(TxId id) {
+            owner = id.owner();
+            number = id.origin();
+        }
 
         long heldBytes() {
             return BYTES_PER_ORIGIN
@@ -52,19 +60,25 @@ final class LibraryIds {
     private final Map<Origin, OfOrigin> origins = new HashMap<>();
     private long heldBytes;
 
+    /** The origin that was found last. Each vote and each commit asks for it several times. */
+    private @Nullable OfOrigin latest;
+
+    @SuppressWarnings("UnusedVariable")
+    private long loaded;
+
     long heldBytes() {
         return heldBytes + partners.heldBytes();
     }
 
     boolean isDelivered(TxId id) {
-        OfOrigin origin = origins.get(Origin.of(id));
+        OfOrigin origin = find(id);
         return origin != null && origin.delivered.contains(id.birth());
     }
 
     /** Returns the id's commit, or else the denial of its latest attempt, or null. */
     @Nullable
     Verdict verdictOn(TxId id) {
-        OfOrigin origin = origins.get(Origin.of(id));
+        OfOrigin origin = find(id);
         Verdict verdict = origin == null ? null : origin.verdicts.get(id.birth());
         return verdict != null ? verdict : partners.commitOf(id);
     }
@@ -77,12 +91,10 @@ final class LibraryIds {
             long newFrom = origin.delivered.endOfRangeAt(range.from());
             if (newFrom < range.to()) {
                 origin.delivered.add(range.from(), range.to());
-                origin.verdicts.removeIf(newFrom, range.to(), verdict -> {
-                    if (!verdict.groups().isEmpty()) {
-                        partners.keepIfNeeded(Origin.of(id).idBornAt(verdict.birth()), verdict);
-                    }
-                    return true;
-                });
+                origin.verdicts.remove(
+                        newFrom,
+                        range.to() - 1,
+                        shared -> partners.keepIfNeeded(Origin.of(id).idBornAt(shared.birth()), shared));
             }
         }
         heldBytes += origin.heldBytes();
@@ -90,7 +102,7 @@ final class LibraryIds {
 
     /** Takes a commit or a denial, unless the origin is not known to be the library's or the id has committed before. Tells whether it did. */
     boolean add(TxId id, Verdict verdict) {
-        OfOrigin origin = origins.get(Origin.of(id));
+        OfOrigin origin = find(id);
         if (origin == null || partners.commitOf(id) != null) {
             return false;
         }
@@ -101,22 +113,28 @@ final class LibraryIds {
         }
         Verdict earlier = origin.verdicts.get(id.birth());
         if (earlier == null) {
-            origin.verdicts.put(verdict);
+            origin.verdicts.add(verdict);
             heldBytes += BYTES_PER_VERDICT;
         } else if (earlier.isCommit()) {
             return false;
         } else if (verdict.isCommit() || verdict.attempt() > earlier.attempt()) {
-            origin.verdicts.put(verdict);
+            origin.verdicts.remove(id.birth());
+            origin.verdicts.add(verdict);
         }
         return true;
     }
 
     /** A commit that is still here has not been delivered, so it stays until the long floor has passed it too. */
     void forget(long floor, long longFloor) {
+        latest = null;
         partners.forgetBelow(floor);
         origins.values().removeIf(origin -> {
             origin.delivered.forgetBelow(floor);
-            origin.verdicts.removeIf(0, floor, verdict -> !verdict.isCommit() || verdict.detail() < longFloor);
+            for (Verdict verdict : origin.verdicts.through(floor - 1)) {
+                if (!verdict.isCommit() || verdict.detail() < longFloor) {
+                    origin.verdicts.remove(verdict.birth());
+                }
+            }
             return origin.delivered.count() == 0 && origin.verdicts.size() == 0;
         });
         heldBytes = origins.values().stream().mapToLong(OfOrigin::heldBytes).sum();
@@ -124,7 +142,7 @@ final class LibraryIds {
 
     void forEachVerdict(BiConsumer<TxId, Verdict> action) {
         origins.forEach((name, origin) ->
-                origin.verdicts.forEach(verdict -> action.accept(name.idBornAt(verdict.birth()), verdict)));
+                origin.verdicts.all().forEach(verdict -> action.accept(name.idBornAt(verdict.birth()), verdict)));
         partners.commits().forEach(action);
     }
 
@@ -139,7 +157,7 @@ final class LibraryIds {
                     out.writeVarint(range.to());
                 });
             }
-            origin.verdicts.forEach(verdict -> items.add(item(Item.VERDICT, name.idBornAt(verdict.birth()), verdict)));
+            origin.verdicts.all().forEach(verdict -> items.add(item(Item.VERDICT, name.idBornAt(verdict.birth()), verdict)));
         });
         partners.words().forEach(word -> items.add(out -> word.write(out.writeEnum(Item.WORD))));
         partners.commits().forEach((id, commit) -> items.add(item(Item.SHARED_COMMIT, id, commit)));
@@ -191,10 +209,27 @@ final class LibraryIds {
         }
     }
 
+    /** Looks up all the ids' origins in one short loop, so that the waits for memory overlap. */
+    void prefetch(List<TxId> ids) {
+        for (TxId id : ids) {
+            OfOrigin origin = find(id);
+            if (origin != null) {
+                loaded += origin.verdicts.load() + origin.delivered.endOfRangeAt(Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private @Nullable OfOrigin find(TxId id) {
+        if (latest == null || latest.number != id.origin() || latest.owner != id.owner()) {
+            latest = origins.get(Origin.of(id));
+        }
+        return latest;
+    }
+
     private OfOrigin originOf(TxId id) {
-        OfOrigin origin = origins.get(Origin.of(id));
+        OfOrigin origin = find(id);
         if (origin == null) {
-            origin = new OfOrigin();
+            origin = new OfOrigin(id);
             origins.put(Origin.of(id), origin);
             heldBytes += origin.heldBytes();
         }

@@ -1,72 +1,164 @@
 package dev.hawser.server.store.ledger;
 
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * At most one verdict for each birth of an origin. Most processes make one call at a time, and so have one verdict here, which is kept
- * apart. The others are in a tree, as ranges are cut out of it, and as a sender could choose births that all hash alike.
+ * At most one verdict for each birth of an origin. They mostly come and go in about the order of their births, so they are kept as numbers
+ * in a sorted queue. A tree takes those that name groups, and those that would have many others moved: the ones that come far out of order,
+ * or stay long.
  */
 final class VerdictsByBirth {
-    private final NavigableMap<Long, Verdict> older = new TreeMap<>();
+    /** Each verdict in the queue has its birth, its detail, and a word with its kind, attempt and digest. */
+    private static final int WORDS = 3;
 
-    /** If it is not null, it has the highest birth. */
-    private @Nullable Verdict newest;
+    private static final int MAX_MOVED = 512;
 
-    private int size;
-    private long highestBirth = -1;
+    private long[] queue = new long[2 * WORDS];
+    private int head;
+    private int tail;
+    private final NavigableMap<Long, Verdict> others = new TreeMap<>();
+    private int otherCount;
+    private long highestOther = -1;
 
     int size() {
-        return size;
+        return tail - head + otherCount;
+    }
+
+    /** Reads from the memory that the next verdict and acknowledgement will need. */
+    long load() {
+        return birthAt(Math.max(0, head - 1)) + birthAt(Math.max(0, tail - 1));
     }
 
     @Nullable
     Verdict get(long birth) {
-        if (birth > highestBirth) {
-            return null;
+        int index = indexOf(birth);
+        if (index < tail && birthAt(index) == birth) {
+            return verdictAt(index);
         }
-        return newest != null && birth == highestBirth ? newest : older.get(birth);
+        return birth <= highestOther ? others.get(birth) : null;
     }
 
-    void put(Verdict verdict) {
-        if (verdict.birth() > highestBirth) {
-            if (newest != null) {
-                older.put(highestBirth, newest);
-            }
-            highestBirth = verdict.birth();
-            newest = verdict;
-            size++;
-        } else if (newest != null && verdict.birth() == highestBirth) {
-            newest = verdict;
-        } else if (older.put(verdict.birth(), verdict) == null) {
-            size++;
+    /** Takes a verdict on a birth that has none. */
+    void add(Verdict verdict) {
+        int later = tail - indexOf(verdict.birth());
+        if (later > MAX_MOVED || !verdict.groups().isEmpty()) {
+            addToOthers(verdict);
+            return;
         }
+        if (tail * WORDS == queue.length) {
+            resize();
+        }
+        int index = tail++ - later;
+        move(index, index + 1, later);
+        queue[index * WORDS] = verdict.birth();
+        queue[index * WORDS + 1] = verdict.detail();
+        queue[index * WORDS + 2] = (verdict.isCommit() ? Long.MIN_VALUE : 0)
+                | (long) verdict.attempt() << Integer.SIZE
+                | Integer.toUnsignedLong(verdict.digest());
     }
 
-    /** Offers each verdict from the first birth up to, and not including, the second, and removes those that are taken. */
-    void removeIf(long from, long to, Predicate<Verdict> isTaken) {
-        if (size > (newest == null ? 0 : 1)) {
-            for (Iterator<Verdict> each = older.subMap(from, to).values().iterator(); each.hasNext(); ) {
-                if (isTaken.test(each.next())) {
-                    each.remove();
-                    size--;
+    /** Removes the verdicts from the first birth through the second, and shows those that name groups. */
+    void remove(long from, long to, Consumer<Verdict> onShared) {
+        if (from <= highestOther) {
+            Map<Long, Verdict> removed = others.subMap(from, true, to, true);
+            removed.values().removeIf(verdict -> {
+                if (!verdict.groups().isEmpty()) {
+                    onShared.accept(verdict);
                 }
-            }
+                return true;
+            });
+            otherCount = others.size();
+            highestOther = others.isEmpty() ? -1 : others.lastKey();
         }
-        if (newest != null && highestBirth >= from && highestBirth < to && isTaken.test(newest)) {
-            newest = null;
-            size--;
+        int first = indexOf(from);
+        int end = first;
+        while (end < tail && birthAt(end) <= to) {
+            end++;
+        }
+        if (end > first) {
+            while (first - head > MAX_MOVED) {
+                addToOthers(verdictAt(head++));
+            }
+            move(head, head + end - first, first - head);
+            head += end - first;
+            if (queue.length > 8 * WORDS * (tail - head + 2)) {
+                resize();
+            }
         }
     }
 
-    void forEach(Consumer<Verdict> action) {
-        older.values().forEach(action);
-        if (newest != null) {
-            action.accept(newest);
+    void remove(long birth) {
+        remove(birth, birth, shared -> {});
+    }
+
+    List<Verdict> all() {
+        return through(Long.MAX_VALUE);
+    }
+
+    /** Returns the verdicts up to a birth, in their order. */
+    List<Verdict> through(long birth) {
+        List<Verdict> verdicts = new ArrayList<>(others.headMap(birth, true).values());
+        for (int index = head; index < tail && birthAt(index) <= birth; index++) {
+            verdicts.add(verdictAt(index));
         }
+        verdicts.sort(Comparator.comparingLong(Verdict::birth));
+        return verdicts;
+    }
+
+    private void addToOthers(Verdict verdict) {
+        others.put(verdict.birth(), verdict);
+        otherCount++;
+        highestOther = Math.max(highestOther, verdict.birth());
+    }
+
+    /** Returns the first place in the queue whose birth is not lower. */
+    private int indexOf(long birth) {
+        if (head == tail || birthAt(tail - 1) < birth) {
+            return tail;
+        }
+        int low = head;
+        for (int high = birthAt(head) >= birth ? head : tail; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (birthAt(middle) < birth) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private void resize() {
+        int count = tail - head;
+        long[] resized = new long[2 * WORDS * (count + 1)];
+        System.arraycopy(queue, head * WORDS, resized, 0, count * WORDS);
+        queue = resized;
+        head = 0;
+        tail = count;
+    }
+
+    private void move(int from, int to, int count) {
+        System.arraycopy(queue, from * WORDS, queue, to * WORDS, count * WORDS);
+    }
+
+    private long birthAt(int index) {
+        return queue[index * WORDS];
+    }
+
+    private Verdict verdictAt(int index) {
+        long word = queue[index * WORDS + 2];
+        return new Verdict(
+                word < 0 ? Verdict.Kind.COMMITTED : Verdict.Kind.DENIED,
+                birthAt(index),
+                (int) (word >>> Integer.SIZE) & Integer.MAX_VALUE,
+                queue[index * WORDS + 1],
+                (int) word);
     }
 }

@@ -7,7 +7,9 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
@@ -73,12 +75,35 @@ public final class Applier {
 
     Result applyAll(List<Command> effects) {
         List<@Nullable Vote> votes = new ArrayList<>(effects.size());
-        while (votes.size() < effects.size()) {
-            List<Command> rest = effects.subList(votes.size(), effects.size());
-            rest.subList(0, state.lookahead.prefetch(rest, effect -> effect))
-                    .forEach(effect -> votes.add(apply(effect)));
+        List<TxId> ids = new ArrayList<>(effects.size());
+        for (Command effect : effects) {
+            if (effect instanceof Command.Committed commit) {
+                ids.add(commit.attempt().id());
+            }
+        }
+        state.ledger.prefetch(ids);
+        int prefetched = 0;
+        for (Command effect : effects) {
+            if (effect instanceof Command.Commit && votes.size() >= prefetched) {
+                prefetched = prefetchPrepared(effects, votes.size());
+            }
+            votes.add(apply(effect));
         }
         return finish(votes);
+    }
+
+    /** Prefetches the objects that the next few commits of prepared attempts will write, and returns how far it has got. */
+    private int prefetchPrepared(List<Command> effects, int first) {
+        int next = first;
+        while (next < effects.size() && !state.prefetcher.isFull()) {
+            Prepared prepared =
+                    effects.get(next++) instanceof Command.Commit commit ? state.undecided.get(commit.attempt()) : null;
+            for (Part part : prepared == null ? List.<Part>of() : prepared.attempt().parts()) {
+                part.writes().forEach(write -> state.prefetcher.add(part.share(), write.key().hashCode()));
+            }
+        }
+        state.prefetcher.run();
+        return next;
     }
 
     Result finish(List<@Nullable Vote> votes) {

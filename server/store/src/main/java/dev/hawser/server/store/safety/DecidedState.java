@@ -5,7 +5,6 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
@@ -34,14 +33,14 @@ final class DecidedState extends GroupView {
     /** So many writes of each batch are compared with what the log has made of them. */
     private static final int SAMPLED_WRITES = 8;
 
+    private static final Integer ALL_ATTEMPTS = Integer.MAX_VALUE;
+
     private record Sample(int share, Key key, long time, byte @Nullable [] object) {}
 
     /** What one batch has added. */
     private static final class Layer {
-        final List<DecidedShare.Version> writes = new ArrayList<>();
-
         /** For each id, the highest number of an attempt on whose vote the batch may bear. */
-        final Map<TxId, Integer> numberById = new HashMap<>();
+        final Map<TxId, Integer> numberById;
 
         final Map<Long, Long> fencedThroughByOwner = new HashMap<>();
         final Set<Integer> movingShares = new HashSet<>();
@@ -51,9 +50,18 @@ final class DecidedState extends GroupView {
         int preparedCount;
         long last;
 
-        boolean concerns(Attempt attempt) {
+        /** The last time before the batch. */
+        final long after;
+
+        Layer(long after, int expectedIds) {
+            this.after = after;
+            numberById = new HashMap<>(2 * expectedIds);
+        }
+
+        /** Takes the id's time in the recent writes. */
+        boolean concerns(Attempt attempt, long notedThrough) {
             TxId id = attempt.id();
-            return numberById.getOrDefault(id, -1) >= attempt.number()
+            return (notedThrough > after && numberById.getOrDefault(id, -1) >= attempt.number())
                     || id.birth() < floor
                     || (attempt.snapshot() < deletesThrough
                             && attempt.parts().stream()
@@ -65,9 +73,15 @@ final class DecidedState extends GroupView {
     }
 
     private final GroupState applied;
-    private final IntMap<DecidedShare> shares = new IntMap<>();
     private final Deque<Layer> layers = new ArrayDeque<>();
     private final RecentWrites recentWrites = new RecentWrites();
+    private final UnappliedWrites writes;
+    final Lookahead lookahead;
+
+    /** Up to this time any key may have been written, whatever the recent writes say. */
+    private long unknownThrough;
+
+    private int expectedIds;
 
     DecidedState(GroupState applied) {
         this.applied = applied;
@@ -75,7 +89,9 @@ final class DecidedState extends GroupView {
         readOnly = applied.readOnly;
         deleted = applied.deleted;
         last = applied.last;
-        recentWrites.addUnknownThrough(last);
+        unknownThrough = last;
+        writes = new UnappliedWrites(applied, recentWrites);
+        lookahead = new Lookahead(applied, recentWrites);
     }
 
     @Override
@@ -85,25 +101,17 @@ final class DecidedState extends GroupView {
 
     @Override
     ShareView share(int id) {
-        DecidedShare share = shares.get(id);
-        return share != null ? share : applied.share(id);
+        return writes.over(id);
     }
 
     @Override
     ShareView shareToWrite(int id) {
-        DecidedShare share = shares.get(id);
-        return share != null ? share : new DecidedShare(applied, id, this::onWrite);
-    }
-
-    private void onWrite(DecidedShare.Version write) {
-        shares.put(write.share().id(), write.share());
-        layers.getLast().writes.add(write);
-        recentWrites.add(write.share().id(), write.key(), write.time());
+        return writes.over(id);
     }
 
     @Override
     boolean mayBeWrittenAfter(int share, Key key, long time) {
-        return recentWrites.mayBeWrittenAfter(share, key, time);
+        return unknownThrough > time || recentWrites.timeOf(RecentWrites.hashOf(share, key)) > time;
     }
 
     @Override
@@ -118,11 +126,17 @@ final class DecidedState extends GroupView {
 
     /** A vote that is no commit bears on no later attempt, so a rerun need not wait for it. */
     void noteVote(AttemptId attempt) {
-        layers.getLast().numberById.merge(attempt.id(), attempt.number(), Math::max);
+        note(attempt.id(), attempt.number());
     }
 
     void noteAllAttemptsOf(TxId id) {
-        layers.getLast().numberById.put(id, Integer.MAX_VALUE);
+        note(id, ALL_ATTEMPTS);
+    }
+
+    private void note(TxId id, Integer number) {
+        Layer layer = layers.getLast();
+        layer.numberById.merge(id, number, Math::max);
+        recentWrites.add(RecentWrites.hashOf(id), layer.after + 1);
     }
 
     void noteWideFence(long owner, long birth) {
@@ -141,13 +155,14 @@ final class DecidedState extends GroupView {
 
     /** Notes that a share arrives, whose keys were written up to the time. */
     void noteArrival(long time) {
-        recentWrites.addUnknownThrough(time);
+        unknownThrough = Math.max(unknownThrough, time);
     }
 
     /** Tells whether an attempt on which the applied state has no vote must wait for a batch that is not yet applied. */
     boolean holdsBack(Attempt attempt) {
+        long notedThrough = recentWrites.timeOf(RecentWrites.hashOf(attempt.id()));
         for (Layer layer : layers) {
-            if (layer.concerns(attempt)) {
+            if (layer.concerns(attempt, notedThrough)) {
                 return true;
             }
         }
@@ -155,33 +170,29 @@ final class DecidedState extends GroupView {
     }
 
     void beginBatch() {
-        layers.add(new Layer());
+        layers.add(new Layer(last, expectedIds));
+        writes.beginBatch(last);
     }
 
     void endBatch() {
         Layer layer = layers.getLast();
-        recentWrites.growFor(layer.writes.size());
+        expectedIds = layer.numberById.size();
         layer.last = last;
         layer.preparedCount = undecided.all().size();
-        for (DecidedShare.Version write : layer.writes.subList(0, Math.min(SAMPLED_WRITES, layer.writes.size()))) {
-            DecidedShare share = write.share();
-            if (!deleted.contains(share.id()) && !layer.movingShares.contains(share.id())) {
-                Key key = write.key();
-                layer.samples.add(new Sample(share.id(), key, share.lastWriteOf(key), share.objectAt(key)));
+        List<UnappliedWrites.Version> made = writes.endBatch();
+        for (UnappliedWrites.Version write : made.subList(0, Math.min(SAMPLED_WRITES, made.size()))) {
+            if (!deleted.contains(write.share) && !layer.movingShares.contains(write.share)) {
+                ShareView share = share(write.share);
+                Key key = write.change.key();
+                layer.samples.add(new Sample(write.share, key, share.lastWriteOf(key), share.objectAt(key)));
             }
         }
     }
 
     /** Forgets the oldest batch, which the applied state now has. */
     void onApplied() {
-        Layer layer = layers.remove();
-        checkApplied(layer);
-        for (DecidedShare.Version write : layer.writes) {
-            write.share().onApplied(write);
-            if (write.share().isEmpty()) {
-                shares.remove(write.share().id());
-            }
-        }
+        checkApplied(layers.remove());
+        writes.onApplied();
     }
 
     /** A leader applies the same bytes as its followers, by the same code, so this holds for them too. */

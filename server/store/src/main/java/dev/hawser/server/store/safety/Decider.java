@@ -115,7 +115,7 @@ public final class Decider {
 
         /** Loads the objects of the commands of the first few items, and returns for how many items it has done so. */
         public <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
-            return applied.lookahead.prefetch(items, commandOf);
+            return decided.lookahead.prefetch(items, commandOf);
         }
 
         public void decide(Command command) {

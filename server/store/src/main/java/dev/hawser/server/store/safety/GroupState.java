@@ -19,6 +19,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.shares.SharePrefetcher;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class GroupState extends GroupView {
 
     final ByteWriter entryRoom = new ByteWriter();
     final ChangeQueue changes = new ChangeQueue(this::shareToWrite);
-    final Lookahead lookahead = new Lookahead(this);
+    final SharePrefetcher prefetcher = new SharePrefetcher(this::share);
 
     private final ShareObjects neverWritten = new ShareObjects();
     long index;

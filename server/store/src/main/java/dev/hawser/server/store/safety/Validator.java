@@ -69,7 +69,8 @@ public final class Validator {
         }
         var stakes = new Stakes(attempt);
         for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
-            obstacle = brokenCondition(attempt.parts().get(i), stakes);
+            Part part = attempt.parts().get(i);
+            obstacle = hasConditions(part) ? brokenCondition(part, stakes) : null;
         }
         return obstacle;
     }
@@ -150,6 +151,15 @@ public final class Validator {
                 .filter(part -> part.share() == claim.share())
                 .flatMap(part -> part.guards().stream())
                 .anyMatch(guard -> guard.key().equals(claim.span()));
+    }
+
+    private static boolean hasConditions(Part part) {
+        for (Write write : part.writes()) {
+            if (write instanceof Write.Replace || write instanceof Change.Add) {
+                return true;
+            }
+        }
+        return !part.guards().isEmpty();
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {

@@ -1,0 +1,45 @@
+package dev.hawser.server.store.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class VerdictsByBirthTest {
+    @Test
+    void agreesWithATreeAlsoWhenVerdictsComeLateOrStayLong() {
+        var random = new SplittableRandom(1);
+        var verdicts = new VerdictsByBirth();
+        NavigableMap<Long, Verdict> expected = new TreeMap<>();
+        for (long now = 20; now < 40_000; now++) {
+            long birth = random.nextInt(10) == 0 ? random.nextLong(now) : now - random.nextInt(20);
+            assertThat(verdicts.get(birth)).isEqualTo(expected.get(birth));
+            if (!expected.containsKey(birth)) {
+                var verdict = new Verdict(
+                        random.nextBoolean() ? Verdict.Kind.COMMITTED : Verdict.Kind.DENIED,
+                        birth,
+                        random.nextInt(Integer.MAX_VALUE),
+                        random.nextLong(),
+                        random.nextInt(),
+                        random.nextInt(20) == 0 ? List.of(1, 2) : List.of());
+                verdicts.add(verdict);
+                expected.put(birth, verdict);
+            }
+            if (random.nextInt(now / 5000 % 2 == 0 ? 10 : 2000) == 0) {
+                long from = random.nextInt(300) == 0 ? 0 : birth - random.nextInt(10);
+                var removed = expected.subMap(from, true, birth, true).values();
+                List<Verdict> shown = new ArrayList<>();
+                verdicts.remove(from, birth, shown::add);
+                assertThat(shown)
+                        .isEqualTo(removed.stream().filter(verdict -> !verdict.groups().isEmpty()).toList());
+                removed.clear();
+            }
+            assertThat(verdicts.size()).isEqualTo(expected.size());
+        }
+        assertThat(verdicts.all()).isEqualTo(List.copyOf(expected.values()));
+    }
+}
