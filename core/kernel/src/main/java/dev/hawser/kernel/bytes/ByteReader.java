@@ -140,11 +140,9 @@ public final class ByteReader {
         return items;
     }
 
-    /** Reads a list that is likely to be passed on. See {@link DecodedList}. */
-    public <T> List<T> readListToPassOn(Function<ByteReader, T> readItem) {
-        int start = position;
-        List<T> items = readList(readItem);
-        return new DecodedList<>(items, keepSince(start));
+    /** Returns another reader of all that this one has left. */
+    public ByteReader lookAhead() {
+        return new ByteReader(array, position, end - position);
     }
 
     /** Returns what has been read since a {@link #position}. It keeps at most twice its own size alive. */

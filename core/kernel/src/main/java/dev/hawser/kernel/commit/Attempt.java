@@ -3,7 +3,6 @@ package dev.hawser.kernel.commit;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.objects.TxId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -45,12 +44,17 @@ public record Attempt(
         return new Attempt(id, number, rank, snapshot, acknowledgement, parts, given);
     }
 
-    /** Returns the same attempt, without the hold on the message that it was read from. */
-    public Attempt detached() {
-        return new Attempt(id, number, rank, snapshot, acknowledgement, new ArrayList<>(parts), digest);
+    /** Returns the share of a part, without decoding that. */
+    public int shareOf(int part) {
+        return parts instanceof PlainParts plain
+                ? plain.share(part)
+                : parts.get(part).share();
     }
 
     public int itemCount() {
+        if (parts instanceof PlainParts plain) {
+            return plain.size() + plain.itemsThrough(plain.size() - 1);
+        }
         int count = parts.size();
         for (Part part : parts) {
             count += part.reads().size() + part.guards().size() + part.writes().size();
@@ -60,6 +64,9 @@ public record Attempt(
 
     /** Returns about how much memory it takes once it is decoded, which can be ten times its size on the wire. */
     public int heldBytes() {
+        if (parts instanceof PlainParts plain) {
+            return plain.heldBytes();
+        }
         int bytes = HELD_BYTES_PER_ITEM * itemCount();
         for (Part part : parts) {
             bytes += part.payloadBytes();
@@ -89,7 +96,7 @@ public record Attempt(
     }
 
     public static Attempt read(ByteReader in) {
-        return read(in, rest -> rest.readListToPassOn(Part::read));
+        return read(in, rest -> rest.readList(Part::read));
     }
 
     /** Reads it as a gateway does, with {@link EncodedParts}, and rejects what no store should be given. */
@@ -116,6 +123,11 @@ public record Attempt(
     public void writeWithDigest(ByteWriter out) {
         write(out);
         out.writeFixed32(digest);
+    }
+
+    /** Reads it with its digest as a leader does, which leaves {@link PlainParts} encoded. */
+    public static Attempt readToDecide(ByteReader in) {
+        return read(in, PlainParts::read).withDigest(in.readFixed32());
     }
 
     public static Attempt readWithDigest(ByteReader in) {

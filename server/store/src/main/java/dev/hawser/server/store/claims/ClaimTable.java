@@ -125,9 +125,9 @@ public final class ClaimTable<H> {
 
     /** Tells whether any of the attempt's claims might overlap one that is held, without making them. */
     public boolean mayMeet(Attempt attempt) {
-        for (Part part : attempt.parts()) {
-            OfShare<H> share = shares.get(part.share());
-            if (share != null && share.mayMeet(part)) {
+        for (int part = 0; !shares.isEmpty() && part < attempt.parts().size(); part++) {
+            OfShare<H> share = shares.get(attempt.shareOf(part));
+            if (share != null && share.mayMeet(attempt.parts().get(part))) {
                 return true;
             }
         }

@@ -157,7 +157,9 @@ final class LibraryIds {
                     out.writeVarint(range.to());
                 });
             }
-            origin.verdicts.all().forEach(verdict -> items.add(item(Item.VERDICT, name.idBornAt(verdict.birth()), verdict)));
+            origin.verdicts
+                    .all()
+                    .forEach(verdict -> items.add(item(Item.VERDICT, name.idBornAt(verdict.birth()), verdict)));
         });
         partners.words().forEach(word -> items.add(out -> word.write(out.writeEnum(Item.WORD))));
         partners.commits().forEach((id, commit) -> items.add(item(Item.SHARED_COMMIT, id, commit)));

@@ -57,6 +57,10 @@ public final class Rehearsal {
         growthForbidden = true;
     }
 
+    public boolean isGrowthForbidden() {
+        return growthForbidden;
+    }
+
     /**
      * Returns an obstacle if the attempt costs too much, or must wait for a batch that has cost less so far.
      *

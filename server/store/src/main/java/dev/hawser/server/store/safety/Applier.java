@@ -98,8 +98,11 @@ public final class Applier {
         while (next < effects.size() && !state.prefetcher.isFull()) {
             Prepared prepared =
                     effects.get(next++) instanceof Command.Commit commit ? state.undecided.get(commit.attempt()) : null;
-            for (Part part : prepared == null ? List.<Part>of() : prepared.attempt().parts()) {
-                part.writes().forEach(write -> state.prefetcher.add(part.share(), write.key().hashCode()));
+            for (Part part :
+                    prepared == null ? List.<Part>of() : prepared.attempt().parts()) {
+                part.writes()
+                        .forEach(write ->
+                                state.prefetcher.add(part.share(), write.key().hashCode()));
             }
         }
         state.prefetcher.run();

@@ -2,10 +2,13 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.ShareObjects;
@@ -109,9 +112,21 @@ final class DecidedState extends GroupView {
         return writes.over(id);
     }
 
+    /** Commits an attempt that the validator has found clear, and adds its entries to the writer, as {@link Commits#commit} would. */
+    void commitClear(TxId id, PlainParts parts, long time, ByteWriter entries) {
+        last = time;
+        for (int part = 0; part < parts.size(); part++) {
+            if (parts.firstWrite(part) < parts.itemsThrough(part)) {
+                writes.add(parts, part, time);
+                new LogEntry(time, id, parts.changes(part)).write(entries.writeVarint(parts.share(part)));
+            }
+        }
+        noteAllAttemptsOf(id);
+    }
+
     @Override
-    boolean mayBeWrittenAfter(int share, Key key, long time) {
-        return unknownThrough > time || recentWrites.timeOf(RecentWrites.hashOf(share, key)) > time;
+    boolean mayBeWrittenAfter(int share, int keyHash, long time) {
+        return unknownThrough > time || recentWrites.timeOf(RecentWrites.hashOf(share, keyHash)) > time;
     }
 
     @Override
@@ -183,7 +198,7 @@ final class DecidedState extends GroupView {
         for (UnappliedWrites.Version write : made.subList(0, Math.min(SAMPLED_WRITES, made.size()))) {
             if (!deleted.contains(write.share) && !layer.movingShares.contains(write.share)) {
                 ShareView share = share(write.share);
-                Key key = write.change.key();
+                Key key = write.change().key();
                 layer.samples.add(new Sample(write.share, key, share.lastWriteOf(key), share.objectAt(key)));
             }
         }

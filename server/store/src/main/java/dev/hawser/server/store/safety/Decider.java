@@ -5,6 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
@@ -150,9 +151,10 @@ public final class Decider {
                 return earlier;
             }
             itemBytes += (long) BYTES_PER_ITEM * attempt.itemCount();
-            Vote vote = rules.voteOn(command, fedBytes);
+            boolean isClear = rules.isClear(attempt);
+            Vote vote = rules.voteOn(command, fedBytes, isClear);
             if (vote instanceof Vote.Committed committed) {
-                commit(command, committed.time());
+                commit(command, committed.time(), isClear);
             } else if (vote instanceof Vote.Yes yes) {
                 decided.undecided.add(new Prepared(command.groups(), attempt, yes.proposal(), command.author()));
                 decided.noteVote(id);
@@ -164,10 +166,14 @@ public final class Decider {
             return vote;
         }
 
-        private void commit(Command.Validate command, long time) {
+        private void commit(Command.Validate command, long time, boolean isClear) {
             Attempt attempt = command.attempt();
             var id = AttemptId.of(attempt);
-            commits.commit(attempt, time, command.groups());
+            if (isClear) {
+                decided.commitClear(attempt.id(), (PlainParts) attempt.parts(), time, entries);
+            } else {
+                commits.commit(attempt, time, command.groups());
+            }
             if (entries.size() <= FeedStep.MAX_BYTES) {
                 log(new Command.Committed(
                         id, time, attempt.acknowledgement(), command.groups(), command.author(), entries.toSlice()));

@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.shares.ShareView;
@@ -28,7 +29,7 @@ public final class Effort {
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
     /** An attempt that costs no more than this is never put off, so costly ones cannot shut ordinary ones out. */
-    private static final long LITTLE_BYTES = 4 << 10;
+    static final long LITTLE_BYTES = 4 << 10;
 
     private static final int BYTES_PER_COMPARISON = 16;
     private static final Obstacle NOT_NOW = new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
@@ -70,9 +71,10 @@ public final class Effort {
         return null;
     }
 
-    /** Returns why no batch could take the attempt, or null. It is quick unless the attempt is large, or an object is. */
+    /** Returns why no batch could take the attempt, or null. It is quick unless the attempt is large. */
     public @Nullable Obstacle excessOf(Attempt attempt) {
-        return mostBytesOf(attempt) > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
+        boolean hasManyItems = attempt.itemCount() > MAX_ATTEMPT_BYTES / Fields.MAX_OBJECT_BYTES;
+        return hasManyItems && mostBytesOf(attempt) > MAX_ATTEMPT_BYTES ? new ObjectsSearched(attempt).excess : null;
     }
 
     private long mostBytesOf(Attempt attempt) {

@@ -2,7 +2,6 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
@@ -24,8 +23,8 @@ public abstract sealed class GroupView permits GroupState, DecidedState {
 
     abstract ShareView shareToWrite(int id);
 
-    /** Returns false only if the key has not been written after the time. It spares a look into the share. */
-    boolean mayBeWrittenAfter(int share, Key key, long time) {
+    /** Returns false only if no key with the hash has been written after the time. It spares a look into the share. */
+    boolean mayBeWrittenAfter(int share, int keyHash, long time) {
         return true;
     }
 

@@ -48,7 +48,7 @@ final class LoggedAttempts {
         if (earlier != null) {
             return earlier;
         }
-        Vote vote = rules.voteOn(command, applier.fedBytes());
+        Vote vote = rules.voteOn(command, applier.fedBytes(), false);
         if (vote instanceof Vote.No no) {
             applier.apply(new Command.Deny(id, no.denial()));
         } else if (vote instanceof Vote.Yes yes) {

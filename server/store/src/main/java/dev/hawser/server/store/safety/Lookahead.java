@@ -2,12 +2,8 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.objects.TxId;
-import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -19,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Lookahead {
     private static final int MAX_KEYS = 256;
 
-    /** No attempt's id is looked up in a share. */
+    private static final long ALWAYS = -1;
     private static final long NEVER = Long.MAX_VALUE;
 
     private final GroupState state;
@@ -66,27 +62,29 @@ final class Lookahead {
         return count;
     }
 
-    /** A put or a patch is decided without its object, and has mostly been read as well. */
+    /** A put or a patch is decided without its object. */
     private void add(Attempt attempt) {
         ids.add(attempt.id());
         add(RecentWrites.hashOf(attempt.id()), 0, 0, NEVER);
-        for (Part part : attempt.parts()) {
-            int share = part.share();
-            for (Span read : part.reads()) {
-                if (read instanceof Key key) {
-                    add(RecentWrites.hashOf(share, key), share, key.hashCode(), attempt.snapshot());
+        if (attempt.parts() instanceof PlainParts parts) {
+            for (int part = 0; part < parts.size(); part++) {
+                for (int item = parts.firstRead(part); item < parts.itemsThrough(part); item++) {
+                    long after =
+                            item < parts.firstWrite(part) ? attempt.snapshot() : parts.isDelete(item) ? ALWAYS : NEVER;
+                    addKey(parts.share(part), parts.hash(item), after);
                 }
             }
-            for (Guard guard : part.guards()) {
-                add(RecentWrites.hashOf(share, guard.key()), share, guard.key().hashCode(), -1);
-            }
-            for (Write write : part.writes()) {
-                boolean isBlind = write instanceof Change.Put || write instanceof Change.Patch;
-                if (!isBlind || part.reads().isEmpty()) {
-                    add(RecentWrites.hashOf(share, write.key()), share, write.key().hashCode(), isBlind ? NEVER : -1);
-                }
-            }
+            return;
         }
+        for (Part part : attempt.parts()) {
+            part.reads().forEach(read -> addKey(part.share(), read.from().hashCode(), attempt.snapshot()));
+            part.guards().forEach(guard -> addKey(part.share(), guard.key().hashCode(), ALWAYS));
+            part.writes().forEach(write -> addKey(part.share(), write.key().hashCode(), ALWAYS));
+        }
+    }
+
+    private void addKey(int share, int hash, long snapshot) {
+        add(RecentWrites.hashOf(share, hash), share, hash, snapshot);
     }
 
     private void add(int slot, int share, int hash, long snapshot) {

@@ -6,7 +6,6 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.Seal;
@@ -141,8 +140,8 @@ public final class Moves {
 
     /** Tells whether the attempt reads or writes such a share in this group. A mere mention does not count. */
     public static boolean touches(Attempt attempt, IntPredicate shares) {
-        for (Part part : attempt.parts()) {
-            if (!part.isEmpty() && shares.test(part.share())) {
+        for (int part = 0; part < attempt.parts().size(); part++) {
+            if (shares.test(attempt.shareOf(part)) && !attempt.parts().get(part).isEmpty()) {
                 return true;
             }
         }

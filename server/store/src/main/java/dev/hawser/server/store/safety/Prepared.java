@@ -36,7 +36,7 @@ public final class Prepared {
     Prepared(List<Integer> groups, Attempt attempt, long proposal, Author author) {
         this.author = author;
         this.groups = groups;
-        this.attempt = attempt.detached();
+        this.attempt = attempt;
         this.proposal = proposal;
         this.earliestTime = proposal;
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Arrays;
@@ -17,8 +16,8 @@ final class RecentWrites {
 
     private long[] times = new long[64];
 
-    static int hashOf(int share, Key key) {
-        return key.hashCode() + share * 0x9E3779B9;
+    static int hashOf(int share, int keyHash) {
+        return keyHash + share * 0x9E3779B9;
     }
 
     static int hashOf(TxId id) {

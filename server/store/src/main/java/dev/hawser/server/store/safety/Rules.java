@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Findings;
@@ -45,9 +46,10 @@ final class Rules {
      * Returns the vote on an attempt that has none so far, or null if it should wait.
      *
      * @param fedBytes the size of the entries that the batch has made
+     * @param isClear what {@link #isClear} has said of it, or false. The vote is the same
      */
     @Nullable
-    Vote voteOn(Command.Validate command, int fedBytes) {
+    Vote voteOn(Command.Validate command, int fedBytes, boolean isClear) {
         Attempt attempt = command.attempt();
         if (!mayUseItsId(command)) {
             return new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
@@ -55,13 +57,7 @@ final class Rules {
         if (view.readOnly.on()) {
             return new Vote.No(Denial.of(Denial.Reason.READ_ONLY));
         }
-        Obstacle obstacle = effort.spendOn(attempt);
-        if (obstacle == null) {
-            obstacle = validator.validate(attempt);
-        }
-        if (obstacle == null) {
-            obstacle = rehearsal.tryOut(attempt, fedBytes);
-        }
+        Obstacle obstacle = isClear ? null : obstacleTo(attempt, fedBytes);
         if (obstacle != null) {
             return obstacle.passing() && command.mayWait() ? null : new Vote.No(obstacle.denial());
         }
@@ -69,6 +65,21 @@ final class Rules {
         invariant(time > attempt.snapshot(), "the time %s lies within the snapshot at %s", time, attempt.snapshot());
         // The yes of an attempt's only group, or of the last to vote, is the decision.
         return command.leavesMarks() ? new Vote.Yes(time) : new Vote.Committed(time);
+    }
+
+    /** See {@link Validator#isClear}. */
+    boolean isClear(Attempt attempt) {
+        return attempt.parts() instanceof PlainParts parts
+                && !rehearsal.isGrowthForbidden()
+                && validator.isClear(attempt, parts);
+    }
+
+    private @Nullable Obstacle obstacleTo(Attempt attempt, int fedBytes) {
+        Obstacle obstacle = effort.spendOn(attempt);
+        if (obstacle == null) {
+            obstacle = validator.validate(attempt);
+        }
+        return obstacle != null ? obstacle : rehearsal.tryOut(attempt, fedBytes);
     }
 
     /** Tells whether something that the attempt read has been overwritten, so that no copy of it can ever pass. */

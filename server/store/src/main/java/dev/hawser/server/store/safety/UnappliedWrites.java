@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +33,13 @@ final class UnappliedWrites {
     /** One write. It equals all others of its key, and is comparable because a writer could choose keys that all hash alike. */
     static final class Version implements Comparable<Version> {
         final int share;
-        final Change change;
-        long time;
+        private final int hash;
+        private long time;
+
+        // The change, or else the plain parts and the item from which it is decoded when it is first needed.
+        private @Nullable Change change;
+        private @Nullable PlainParts parts;
+        private int item;
 
         /** How much it and the unapplied writes before it may have grown the object. */
         private long grownBytes;
@@ -48,9 +53,17 @@ final class UnappliedWrites {
         private boolean isWorkedOut;
         private byte @Nullable [] object;
 
-        private Version(int share, Change change) {
+        private Version(int share, int keyHash, @Nullable Change change) {
             this.share = share;
             this.change = change;
+            hash = RecentWrites.hashOf(share, keyHash);
+        }
+
+        Change change() {
+            if (change == null) {
+                change = Objects.requireNonNull(parts).change(item);
+            }
+            return change;
         }
 
         private void setObject(byte @Nullable [] workedOut) {
@@ -61,7 +74,9 @@ final class UnappliedWrites {
 
         @Override
         public int compareTo(Version other) {
-            return share != other.share ? Integer.compare(share, other.share) : change.key().compareTo(other.change.key());
+            return share != other.share
+                    ? Integer.compare(share, other.share)
+                    : change().key().compareTo(other.change().key());
         }
 
         @Override
@@ -71,7 +86,7 @@ final class UnappliedWrites {
 
         @Override
         public int hashCode() {
-            return RecentWrites.hashOf(share, change.key());
+            return hash;
         }
     }
 
@@ -98,10 +113,15 @@ final class UnappliedWrites {
             latest = new HashMap<>(2 * expectedWrites);
         }
 
+        long grownBytesIn(int share) {
+            return Objects.requireNonNullElse(grownBytes.get(share), 0L);
+        }
+
         List<Version> writesTo(int share) {
             while (sortedByShare < writes.size()) {
                 Version write = writes.get(sortedByShare++);
-                byShare.computeIfAbsent(write.share, unused -> new ArrayList<>()).add(write);
+                byShare.computeIfAbsent(write.share, unused -> new ArrayList<>())
+                        .add(write);
             }
             return Objects.requireNonNullElse(byShare.get(share), List.of());
         }
@@ -154,6 +174,63 @@ final class UnappliedWrites {
         return new DecidedShare(share, applied.share(share));
     }
 
+    /** Takes all writes of a plain part, none of whose deletes is of an absent key. */
+    void add(PlainParts parts, int part, long time) {
+        for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
+            var version = new Version(parts.share(part), parts.hash(write), null);
+            version.parts = parts;
+            version.item = write;
+            add(version, time, parts.bytesOf(part, write));
+        }
+    }
+
+    private void add(Version version, long time, int grownBytes) {
+        Version earlier = latestLike(version);
+        // Adds that commute can be made out of time order. The key then keeps the later time.
+        version.time = earlier == null ? time : Math.max(time, earlier.time);
+        version.grownBytes = grownBytes;
+        version.successors = newest.successors;
+        if (earlier != null && isPartial(version.change())) {
+            version.earlier = earlier;
+            version.grownBytes += earlier.grownBytes;
+            earlier.successors.add(version);
+        }
+        newest.writes.add(version);
+        newest.latest.put(version, version);
+        // A prepared attempt may commit at an earlier time than its batch's, and must be found in that batch all the
+        // same.
+        recent.add(version.hash, Math.max(version.time, newest.after + 1));
+        if (version.grownBytes > SMALL_GROWTH_BYTES && version.grownBytes > newest.grownBytesIn(version.share)) {
+            layersWithLargeWrites += newest.grownBytes.isEmpty() ? 1 : 0;
+            newest.grownBytes.put(version.share, version.grownBytes);
+        }
+        TreeEditor<Boolean> keys = sortedKeys.get(version.share);
+        if (keys != null) {
+            keys.put(version.change().key(), version.time, true);
+        }
+        ObjectEditor objects = sortedObjects.get(version.share);
+        if (objects != null) {
+            objects.apply(version.change());
+        }
+    }
+
+    /** Returns the last unapplied write of the same key. */
+    private @Nullable Version latestLike(Version sought) {
+        long writtenThrough = recent.timeOf(sought.hash);
+        for (int i = layers.size() - 1; i >= 0; i--) {
+            Layer layer = layers.get(i);
+            Version version = writtenThrough > layer.after ? layer.latest.get(sought) : null;
+            if (version != null) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isPartial(Change change) {
+        return change instanceof Change.Patch || change instanceof Change.Add;
+    }
+
     private final class DecidedShare implements ShareView {
         private final int id;
         private final ShareObjects base;
@@ -164,16 +241,7 @@ final class UnappliedWrites {
         }
 
         private @Nullable Version latestOf(Key key) {
-            long writtenThrough = recent.timeOf(RecentWrites.hashOf(id, key));
-            for (int i = layers.size() - 1; i >= 0; i--) {
-                Layer layer = layers.get(i);
-                Version version =
-                        writtenThrough > layer.after ? layer.latest.get(new Version(id, new Change.Delete(key))) : null;
-                if (version != null) {
-                    return version;
-                }
-            }
-            return null;
+            return latestLike(new Version(id, key.hashCode(), new Change.Delete(key)));
         }
 
         @Override
@@ -189,9 +257,13 @@ final class UnappliedWrites {
                 for (; version != null && !version.isWorkedOut; version = version.earlier) {
                     unmerged.push(version);
                 }
-                byte[] object = version == null ? base.objectAt(last.change.key()) : version.object;
+                byte[] object = version != null
+                        ? version.object
+                        : isPartial(unmerged.element().change())
+                                ? base.objectAt(last.change().key())
+                                : null;
                 for (Version next : unmerged) {
-                    object = next.change.applyTo(object);
+                    object = next.change().applyTo(object);
                 }
                 last.setObject(object);
             }
@@ -216,25 +288,9 @@ final class UnappliedWrites {
         private ObjectEditor sortedObjects() {
             return sortedObjects.computeIfAbsent(id, unused -> {
                 ObjectEditor objects = base.copyOfObjects();
-                forEachLatest(version -> putInto(objects, version));
+                layers.forEach(layer -> layer.writesTo(id).forEach(write -> objects.apply(write.change())));
                 return objects;
             });
-        }
-
-        @SuppressWarnings("ReferenceEquality")
-        private void forEachLatest(Consumer<Version> action) {
-            for (Layer layer : layers) {
-                for (Version version : layer.writesTo(id)) {
-                    if (latestOf(version.change.key()) == version) {
-                        action.accept(version);
-                    }
-                }
-            }
-        }
-
-        private void putInto(ObjectEditor objects, Version version) {
-            byte[] object = workOut(version);
-            objects.apply(object == null ? version.change : new Change.Put(version.change.key(), object));
         }
 
         @Override
@@ -259,7 +315,8 @@ final class UnappliedWrites {
         private TreeEditor<Boolean> sortedKeys() {
             return sortedKeys.computeIfAbsent(id, unused -> {
                 var keys = new TreeEditor<Boolean>();
-                forEachLatest(version -> keys.put(version.change.key(), version.time, true));
+                layers.forEach(layer -> layer.writesTo(id)
+                        .forEach(write -> keys.put(write.change().key(), write.time, true)));
                 return keys;
             });
         }
@@ -279,56 +336,21 @@ final class UnappliedWrites {
         public long largestBytes() {
             long grownBytes = SMALL_GROWTH_BYTES;
             for (int i = 0; layersWithLargeWrites > 0 && i < layers.size(); i++) {
-                grownBytes = Math.max(grownBytes, grownBytesIn(layers.get(i)));
+                grownBytes = Math.max(grownBytes, layers.get(i).grownBytesIn(id));
             }
             return base.largestBytes() + grownBytes;
         }
 
-        private long grownBytesIn(Layer layer) {
-            return Objects.requireNonNullElse(layer.grownBytes.get(id), 0L);
-        }
-
         @Override
         public boolean apply(Change change, long time) {
-            Key key = change.key();
-            Version earlier = latestOf(key);
-            if (change instanceof Change.Delete
-                    && (earlier == null ? base.sizeOf(key) < 0 : earlier.change instanceof Change.Delete)) {
-                return false;
+            if (change instanceof Change.Delete) {
+                Version earlier = latestOf(change.key());
+                if (earlier == null ? base.sizeOf(change.key()) < 0 : earlier.change() instanceof Change.Delete) {
+                    return false;
+                }
             }
-            var version = new Version(id, change);
-            // Adds that commute can be made out of time order. The key then keeps the later time.
-            version.time = earlier == null ? time : Math.max(time, earlier.time);
-            version.grownBytes = Growth.bytesOf(change);
-            version.successors = newest.successors;
-            if (change instanceof Change.Put || change instanceof Change.Delete) {
-                version.setObject(change.applyTo(null));
-            } else if (earlier != null) {
-                version.earlier = earlier;
-                version.grownBytes += earlier.grownBytes;
-                earlier.successors.add(version);
-            }
-            add(version);
+            add(new Version(id, change.key().hashCode(), change), time, Growth.bytesOf(change));
             return true;
-        }
-
-        private void add(Version version) {
-            newest.writes.add(version);
-            newest.latest.put(version, version);
-            // A prepared attempt may commit at an earlier time than its batch's, and must be found in that batch all the same.
-            recent.add(version.hashCode(), Math.max(version.time, newest.after + 1));
-            if (version.grownBytes > SMALL_GROWTH_BYTES && version.grownBytes > grownBytesIn(newest)) {
-                layersWithLargeWrites += newest.grownBytes.isEmpty() ? 1 : 0;
-                newest.grownBytes.put(id, version.grownBytes);
-            }
-            TreeEditor<Boolean> keys = sortedKeys.get(id);
-            if (keys != null) {
-                keys.put(version.change.key(), version.time, true);
-            }
-            ObjectEditor objects = sortedObjects.get(id);
-            if (objects != null) {
-                putInto(objects, version);
-            }
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
@@ -17,6 +18,7 @@ import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.claims.Stakes;
 import dev.hawser.server.store.log.Obstacle;
+import dev.hawser.server.store.log.Rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +52,58 @@ public final class Validator {
      * answer is final only once a batch that was proposed after the attempt's arrival has raised that.
      */
     public @Nullable Obstacle validate(Attempt attempt) {
+        Obstacle obstacle = misplaced(attempt);
+        if (obstacle == null) {
+            obstacle = staleRead(attempt);
+        }
+        if (obstacle == null) {
+            obstacle = mark(attempt);
+        }
+        var stakes = new Stakes(attempt);
+        for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
+            obstacle = brokenCondition(attempt.parts().get(i), stakes);
+        }
+        return obstacle;
+    }
+
+    /**
+     * Returns true only if a plain attempt passes, and costs so little that no {@link Effort} or {@link Rehearsal} would count it. Unlike
+     * those, and {@link #validate}, it seldom decodes anything. It has no guards, so that leaves its reads and the marks.
+     *
+     * <p>Each of its deletes must also find an object, so that its writes are its changes.
+     */
+    boolean isClear(Attempt attempt, PlainParts parts) {
+        if (misplaced(attempt) != null || state.undecided.marks().mayMeet(attempt)) {
+            return false;
+        }
+        long snapshot = attempt.snapshot();
+        long mostBytes = 0;
+        for (int part = 0; part < parts.size(); part++) {
+            int id = parts.share(part);
+            ShareView share = state.share(id);
+            for (int read = parts.firstRead(part); read < parts.firstWrite(part); read++) {
+                if (snapshot < share.horizon()
+                        || (state.mayBeWrittenAfter(id, parts.hash(read), snapshot)
+                                && share.writtenAfter(parts.key(read), snapshot) != null)) {
+                    return false;
+                }
+            }
+            for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
+                mostBytes += share.largestBytes();
+                if (parts.isDelete(write) && share.sizeOf(parts.key(write)) < 0) {
+                    return false;
+                }
+            }
+        }
+        return mostBytes <= Effort.LITTLE_BYTES;
+    }
+
+    /** Finds a share that the group does not serve, or a time that it cannot have given. */
+    private @Nullable Obstacle misplaced(Attempt attempt) {
         // These come first, as a snapshot of a share that is or was elsewhere may lie beyond all of this group's times.
-        for (Part part : attempt.parts()) {
-            if (state.deleted.contains(part.share())) {
-                return Obstacle.lasting(Denial.Reason.SHARE_DELETED, part.share(), Key.EMPTY);
+        for (int part = 0; part < attempt.parts().size(); part++) {
+            if (state.deleted.contains(attempt.shareOf(part))) {
+                return Obstacle.lasting(Denial.Reason.SHARE_DELETED, attempt.shareOf(part), Key.EMPTY);
             }
         }
         Obstacle absence = state.applied().moves.absenceIn(attempt);
@@ -63,16 +113,7 @@ public final class Validator {
         if (attempt.snapshot() > state.last || attempt.id().birth() > state.last + TxId.BIRTH_SLACK_MICROS) {
             return new Obstacle(Denial.of(Denial.Reason.IMPOSSIBLE_TIME), false);
         }
-        Obstacle obstacle = staleRead(attempt);
-        if (obstacle == null) {
-            obstacle = mark(attempt);
-        }
-        var stakes = new Stakes(attempt);
-        for (int i = 0; obstacle == null && i < attempt.parts().size(); i++) {
-            Part part = attempt.parts().get(i);
-            obstacle = hasConditions(part) ? brokenCondition(part, stakes) : null;
-        }
-        return obstacle;
+        return null;
     }
 
     /**
@@ -104,8 +145,8 @@ public final class Validator {
             ShareView share = state.share(part.share());
             boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
-                boolean isUntouched =
-                        read instanceof Key key && !state.mayBeWrittenAfter(part.share(), key, attempt.snapshot());
+                boolean isUntouched = read instanceof Key key
+                        && !state.mayBeWrittenAfter(part.share(), key.hashCode(), attempt.snapshot());
                 Key written = isUntouched ? null : share.writtenAfter(read, attempt.snapshot());
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
@@ -151,15 +192,6 @@ public final class Validator {
                 .filter(part -> part.share() == claim.share())
                 .flatMap(part -> part.guards().stream())
                 .anyMatch(guard -> guard.key().equals(claim.span()));
-    }
-
-    private static boolean hasConditions(Part part) {
-        for (Write write : part.writes()) {
-            if (write instanceof Write.Replace || write instanceof Change.Add) {
-                return true;
-            }
-        }
-        return !part.guards().isEmpty();
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {

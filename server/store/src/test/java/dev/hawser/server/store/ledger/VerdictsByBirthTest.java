@@ -35,7 +35,9 @@ class VerdictsByBirthTest {
                 List<Verdict> shown = new ArrayList<>();
                 verdicts.remove(from, birth, shown::add);
                 assertThat(shown)
-                        .isEqualTo(removed.stream().filter(verdict -> !verdict.groups().isEmpty()).toList());
+                        .isEqualTo(removed.stream()
+                                .filter(verdict -> !verdict.groups().isEmpty())
+                                .toList());
                 removed.clear();
             }
             assertThat(verdicts.size()).isEqualTo(expected.size());

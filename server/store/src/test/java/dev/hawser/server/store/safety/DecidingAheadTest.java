@@ -50,7 +50,8 @@ class DecidingAheadTest {
     @Test
     void decidingAheadComesToTheSameAsDecidingInTurn() {
         for (long seed = 0; seed < 1_000; seed++) {
-            new Run(seed).play();
+            new Run(seed, false).play();
+            new Run(seed, true).play();
         }
 
         assertThat(kindsOfVotes)
@@ -60,6 +61,7 @@ class DecidingAheadTest {
 
     private final class Run {
         private final long seed;
+        private final boolean isMostlyPlain;
         private final SplittableRandom random;
         private final GroupState state = new GroupState(0);
         private final GroupState inTurn = new GroupState(0);
@@ -69,7 +71,8 @@ class DecidingAheadTest {
         private Decider decider = new Decider(state, term);
         private long stamp;
 
-        Run(long seed) {
+        Run(long seed, boolean isMostlyPlain) {
+            this.isMostlyPlain = isMostlyPlain;
             this.seed = seed;
             random = new SplittableRandom(seed);
         }
@@ -94,7 +97,7 @@ class DecidingAheadTest {
             for (int count = random.nextInt(6); count > 0; count--) {
                 Command command = sent.isEmpty() || random.nextInt(5) < 3 ? newAttempt() : followUp();
                 commands.add(command);
-                draft.decide(command);
+                draft.decide(ScriptedGroup.asReceived(command));
             }
             proposed.add(new Proposal(draft.finish(), commands));
         }
@@ -154,7 +157,10 @@ class DecidingAheadTest {
         private Command newAttempt() {
             List<Part> parts = new ArrayList<>();
             for (int share = 1 + random.nextInt(SHARES); share <= SHARES; share += 1 + random.nextInt(4)) {
-                parts.add(new Part(share, some(1, this::read), some(0, this::guard), some(2, this::write)));
+                parts.add(
+                        isMostlyPlain && random.nextInt(4) > 0
+                                ? new Part(share, some(1, this::key), List.of(), some(2, () -> write(3)))
+                                : new Part(share, some(1, this::read), some(0, this::guard), some(2, () -> write(10))));
             }
             var id = new TxId(1 + random.nextInt(2), sent.size(), state.last() + 1);
             long snapshot = Math.max(0, state.closed().lowest() - (long) random.nextInt(2) * random.nextInt(30));
@@ -189,7 +195,7 @@ class DecidingAheadTest {
                     send(
                             new Attempt(
                                     attempt.id(),
-                                    attempt.number() + 1,
+                                    nextNumberOf(attempt.id()),
                                     0,
                                     state.closed().lowest(),
                                     0,
@@ -197,6 +203,14 @@ class DecidingAheadTest {
                             earlier.groups());
                 default -> rareCommand();
             };
+        }
+
+        /** A sender never gives two of an id's attempts the same number. */
+        private int nextNumberOf(TxId id) {
+            return 1
+                    + (int) sent.stream()
+                            .filter(each -> each.attempt().id().equals(id))
+                            .count();
         }
 
         /** All commits of one attempt name the same time. */
@@ -242,8 +256,8 @@ class DecidingAheadTest {
             };
         }
 
-        private Write write() {
-            return switch (random.nextInt(10)) {
+        private Write write(int kinds) {
+            return switch (random.nextInt(kinds)) {
                 case 0 -> new Change.Put(key(), fields());
                 case 1 -> new Change.Delete(key());
                 case 2 -> new Change.Patch(key(), fields());

@@ -53,9 +53,20 @@ public final class ScriptedGroup {
         if (isFull) {
             draft.forbidGrowth();
         }
-        commands.forEach(draft::decide);
+        commands.forEach(command -> draft.decide(asReceived(command)));
         Applier.Result result = Applier.apply(state, state.index() + 1, draft.finish());
         return new Applier.Result(decider.onApplied(result), result.step(), result.commitCount());
+    }
+
+    /** Returns the command with its attempt as a leader has it, which may be still encoded. */
+    static Command asReceived(Command command) {
+        if (!(command instanceof Command.Validate sent)) {
+            return command;
+        }
+        var out = new ByteWriter();
+        sent.attempt().writeWithDigest(out);
+        Attempt received = Attempt.readToDecide(out.toSlice().reader());
+        return new Command.Validate(sent.groups(), received, sent.mayWait(), sent.othersProposal(), sent.author());
     }
 
     /** Applies a command that is no longer written, from its bytes. */
