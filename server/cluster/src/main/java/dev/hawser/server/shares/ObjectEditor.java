@@ -276,7 +276,9 @@ public final class ObjectEditor implements Workspace {
                 makeRoom(key, length);
                 return;
             }
-            rebuild(others + needed + (isInOrder ? Math.min(spare, 3 * (others + needed)) : others / 8));
+            int gap = isInOrder ? Math.min(spare, 3 * (others + needed)) : others / 8;
+            // Neighbours mostly have one size, so a gap that is no multiple of it would be wasted.
+            rebuild(others + needed + gap - gap % needed);
         }
         Page.insert(page, index, hash, length);
         Page.setKey(page, index, key);
@@ -367,8 +369,7 @@ public final class ObjectEditor implements Workspace {
     }
 
     private byte[] part(Key bound, int from, int to) {
-        int bytes = Page.bytesOf(page, from, to);
-        byte[] part = Page.create(bound, bytes + (to - from > 1 ? bytes / 16 : 0));
+        byte[] part = Page.create(bound, Page.bytesOf(page, from, to));
         Page.append(part, page, from, to);
         return part;
     }
