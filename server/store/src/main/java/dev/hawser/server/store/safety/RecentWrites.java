@@ -11,10 +11,12 @@ import java.util.Arrays;
 final class RecentWrites {
     private static final int MAX_SLOTS = 1 << 19;
 
-    /** A snapshot is usually a few dozen batches old at most, and the writes since then should leave most slots alone. */
-    private static final int SLOTS_PER_WRITE_OF_A_BATCH = 512;
+    /** It has a slot for each write of this long. A snapshot is seldom a twentieth as old, so the writes since then leave most slots alone. */
+    private static final long PERIOD_MICROS = 1_000_000;
 
     private long[] times = new long[64];
+    private long periodStart;
+    private int writesInPeriod;
 
     static int hashOf(int share, int keyHash) {
         return keyHash + share * 0x9E3779B9;
@@ -30,11 +32,15 @@ final class RecentWrites {
 
     void add(int hash, long time) {
         times[hash & (times.length - 1)] = Math.max(timeOf(hash), time);
+        writesInPeriod++;
     }
 
-    /** Makes room for a load whose batches have so many writes. A quiet group thus takes next to no memory. */
-    void growFor(int writes) {
-        if (times.length < MAX_SLOTS && times.length / SLOTS_PER_WRITE_OF_A_BATCH < writes - 1) {
+    /** Makes room for the rate of writes up to this time. A quiet group thus takes next to no memory. */
+    void fitRate(long now) {
+        if (now - periodStart >= PERIOD_MICROS) {
+            periodStart = now;
+            writesInPeriod = 0;
+        } else if (times.length < Math.min(MAX_SLOTS, writesInPeriod)) {
             long[] doubled = Arrays.copyOf(times, 2 * times.length);
             System.arraycopy(times, 0, doubled, times.length, times.length);
             times = doubled;

@@ -154,7 +154,7 @@ final class UnappliedWrites {
     /** Returns the batch's writes. */
     List<Version> endBatch() {
         expectedWrites = Math.min(MAX_EXPECTED_WRITES, newest.writes.size());
-        recent.growFor(newest.writes.size());
+        recent.fitRate(newest.after);
         return newest.writes;
     }
 
