@@ -10,18 +10,18 @@ public final class Packets {
     public static void main(String[] a) {
         for (String spec : a) {
             int[] n = Arrays.stream(spec.split(",")).mapToInt(Integer::parseInt).toArray();
-            run(n[0], n[1], n[2], n[3], n[4]);
+            run(n[0], n[1], n[2], n[3], n[4], n[5]);
         }
     }
 
-    static void run(int groups, int gateways, int rate, int hot, int seed) {
+    static void run(int groups, int gateways, int rate, int hot, int seed, int processes) {
         var story = new Scenario(Shape.plain(3, 3, groups), seed);
         while (story.cluster.gateways().size() < gateways) story.cluster.addServer(false, true).start();
         story.cluster.awaitReady();
         int leader = story.leaderOf("share0").id();
         var time = story.cluster.timeline();
         List<Writer> writers = new ArrayList<>(), hots = new ArrayList<>();
-        for (SimulatedServer g : story.cluster.gateways()) writers.add(new Writer(story, story.shares, List.of(g)));
+        for (int i = 0; i < processes; i++) writers.add(new Writer(story, story.shares, List.of(story.cluster.gateways().get(i % gateways))));
         for (int i = 0; i < hot; i++) hots.add(new Writer(story, story.shares, List.of(story.cluster.gateways().get(i % gateways))));
         List<Long> waits = new ArrayList<>();
         var random = new Random(seed);
@@ -29,7 +29,8 @@ public final class Packets {
         Runnable[] next = new Runnable[1];
         // A rate of 0 is one writer that commits as soon as it has its last answer.
         next[0] = () -> {
-            Writer w = writers.get(random.nextInt(gateways));
+            // One process on each gateway is a service, and the services make nine tenths of the commits.
+            Writer w = writers.get(random.nextInt(random.nextInt(10) == 0 ? processes : gateways));
             String name = "n" + count[0]++ % 5000, share = story.shares.get(random.nextInt(groups));
             long start = time.nowMicros();
             w.client.when(w.client.hawser().runAsync(tx -> w.rewrite(tx, share, name)), (outcome, failure) -> {

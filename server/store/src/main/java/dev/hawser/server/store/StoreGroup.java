@@ -105,7 +105,7 @@ public final class StoreGroup {
             } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
             } else if (FollowerFeeds.takes(message) && mayFeedAsFollower()) {
-                following = following != null ? following : new FollowerFeeds(context, state, tail);
+                following = following != null ? following : new FollowerFeeds(context, state, tail, this::mayFeedAsFollower);
                 following.handle(server, message);
             }
         });
@@ -165,6 +165,7 @@ public final class StoreGroup {
     }
 
     public void close() {
+        stopFollowing();
         stopLeading();
         if (aging != null) {
             aging.cancel();
@@ -192,7 +193,7 @@ public final class StoreGroup {
 
     private void tidy() {
         if (following != null && !following.dropLapsedAndIsInUse()) {
-            following = null;
+            stopFollowing();
         }
         // The tail holds deleted keys and their last values, so it goes by the retention of deletes.
         tail.dropAddedBefore(context.nowMicros() - context.settings().deleteRetentionMicros());
@@ -205,6 +206,13 @@ public final class StoreGroup {
             context.heap().noteReplica(context.group(), state.heapUse());
             tail.limitTo((int)
                     Math.min(context.settings().feedTailBytes(), context.heap().roomForEachFeed()));
+        }
+    }
+
+    private void stopFollowing() {
+        if (following != null) {
+            following.stop();
+            following = null;
         }
     }
 
@@ -282,7 +290,7 @@ public final class StoreGroup {
                     invariant(leader == null, "a leader is given a checkpoint");
                     droppedBytesOfEarlierStates += state.droppedBytes();
                     state = restored;
-                    following = null;
+                    stopFollowing();
                     tail.clear();
                     countData();
                     context.clock().onLogged(state.last());
@@ -293,7 +301,7 @@ public final class StoreGroup {
         @Override
         public void onLead(int term) {
             stopLeading();
-            following = null;
+            stopFollowing();
             ledTerm = term;
             if (state.isFinal()) {
                 endedLeader = new EndedLeader(context, state, Objects.requireNonNull(replica), term);

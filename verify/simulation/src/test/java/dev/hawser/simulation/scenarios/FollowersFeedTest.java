@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.Collections;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,6 +80,30 @@ class FollowersFeedTest {
         assertThat(of(ToHub.Feed.class)).isNotEmpty().allMatch(feed -> feed.from() == leader);
         assertThat(of(ToHub.Crowded.class)).isEmpty();
         assertThat(of(ToHub.Pledge.class)).isEmpty();
+    }
+
+    @Test
+    void onlyTheGatewayOfALoneWriterGetsAPacketForEachCommit() {
+        List<Integer> fed = new ArrayList<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            if (Wiretap.unpack(to, parcel).stream().anyMatch(ToHub.Feed.class::isInstance)) {
+                fed.add(to.server());
+            }
+            return true;
+        });
+        Writer writer = writers.get(6);
+        writer.repeat("alone", tx -> writer.rewrite(tx, "share0", "n"));
+        story.passMillis(1_000);
+        finish();
+        story.passMillis(9);
+
+        int own = story.cluster.gateways().get(6).id();
+        int other = story.cluster.gateways().get(5).id();
+        assertThat(Collections.frequency(fed, own)).isGreaterThanOrEqualTo(writer.commits);
+        assertThat(Collections.frequency(fed, other)).isBetween(120, writer.commits * 2 / 3);
+        assertThat(feeds().filter(feed -> feed.to().server() == other))
+                .filteredOn(feed -> ((ToHub.Feed) feed.message()).entries().length() > 0)
+                .hasSize(writer.commits);
     }
 
     @Test

@@ -93,7 +93,12 @@ final class InFlight {
     }
 
     boolean awaitsAnyOf(IntPredicate someGroups) {
-        return requests.stream().anyMatch(request -> request.awaited && someGroups.test(request.group));
+        for (Request request : requests) {
+            if (request.awaited && someGroups.test(request.group)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void noteDenial(int group, Denial given) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.runtime.Timer;
+import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
@@ -18,29 +20,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Sends each hub that follows this group the entries of the shares that it holds. A hub that falls behind costs no more than a window. */
+/**
+ * Sends each hub that follows this group the entries of the shares that it holds. A hub that falls behind costs no more than a window.
+ *
+ * <p>A sole group sends a step at once only to the gateways at which somebody waits for it. Watchers get their frames on a beat, so the
+ * other hubs get the steps of a few milliseconds in one packet.
+ */
 public final class Feeds {
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     private static final int WINDOW_BYTES = 1 << 20;
+
+    /** The hubs at which nobody waits are looked at this often, and each skips a turn after it has been hurried. */
+    private static final int UNHURRIED_LINGERS = 2;
 
     private final GroupContext context;
     private final GroupState state;
     private final FeedTail tail;
     private final Supplier<ClosedTimes> pledge;
     private final boolean leads;
+    private final BooleanSupplier mayFeed;
     private final Map<Integer, Receiver> receivers = new LinkedHashMap<>();
+    private Timer unhurried = Timer.NONE;
+
+    /** The steps that have been parsed since the last turn of the unhurried hubs, by index. */
+    private final Map<Long, FeedEntries> parsed = new HashMap<>();
 
     /** The pledge gives the closed times for the newest step, which may be later than those that it logged. */
     public static Feeds ofLeader(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge) {
-        return new Feeds(context, state, tail, pledge, true);
+        return new Feeds(context, state, tail, pledge, true, () -> true);
     }
 
     /** A follower pledges nothing. Nor does it start a feed afresh, which would make a hub copy shares that the leader could have continued. */
-    static Feeds ofFollower(GroupContext context, GroupState state, FeedTail tail) {
-        return new Feeds(context, state, tail, state::closed, false);
+    static Feeds ofFollower(GroupContext context, GroupState state, FeedTail tail, BooleanSupplier mayFeed) {
+        return new Feeds(context, state, tail, state::closed, false, mayFeed);
     }
 
-    private Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge, boolean leads) {
+    private Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge, boolean leads, BooleanSupplier mayFeed) {
+        this.mayFeed = mayFeed;
         this.leads = leads;
         this.pledge = pledge;
         this.context = context;
@@ -65,6 +81,7 @@ public final class Feeds {
         receiver.acknowledge(follow.index());
         receiver.heardAtMicros = context.nowMicros();
         send(List.of(receiver));
+        parsed.clear();
     }
 
     public void stopFeeding(int server) {
@@ -75,19 +92,63 @@ public final class Feeds {
         return receivers.isEmpty();
     }
 
-    public void onApplied() {
-        send(receivers.values());
+    /**
+     * Hears of a new step.
+     *
+     * @param isAnotherDue whether the other servers' hubs can get it with the next one, so as not to go out ahead of a hot key's next grant
+     */
+    public void onApplied(boolean isAnotherDue) {
+        if (isAnotherDue || context.isSoleGroup()) {
+            hurry(context.courier().self());
+        } else {
+            send(receivers.values());
+        }
+        if (context.isSoleGroup()) {
+            planUnhurried();
+        } else {
+            parsed.clear();
+        }
     }
 
-    /**
-     * Feeds only this server's hub, which serves the shortcuts. The others get the step with the next one, since a packet to each would
-     * now go out ahead of the next turn's grant.
-     */
-    public void onAppliedInHaste() {
-        Receiver own = receivers.get(context.courier().self());
-        if (own != null) {
-            send(List.of(own));
+    /** Feeds a gateway at which somebody waits for the newest step. What is sent to its lanes next travels behind that. */
+    public void onAwaitedAt(int server) {
+        if (!unhurried.equals(Timer.NONE)) {
+            hurry(server);
         }
+    }
+
+    public void stop() {
+        unhurried.cancel();
+    }
+
+    private void hurry(int server) {
+        Receiver receiver = receivers.get(server);
+        if (receiver != null && receiver.sentIndex < state.index()) {
+            receiver.wasHurried = true;
+            send(receiver, pledge.get());
+        }
+    }
+
+    private void planUnhurried() {
+        if (unhurried.equals(Timer.NONE)) {
+            unhurried = context.loop().schedule(UNHURRIED_LINGERS * context.settings().lingerMicros(), this::feedUnhurried);
+        }
+    }
+
+    private void feedUnhurried() {
+        unhurried = Timer.NONE;
+        if (!mayFeed.getAsBoolean()) {
+            return;
+        }
+        for (Receiver receiver : receivers.values()) {
+            if (!receiver.wasHurried) {
+                send(receiver, pledge.get());
+            } else if (receiver.sentIndex < state.index()) {
+                planUnhurried();
+            }
+            receiver.wasHurried = false;
+        }
+        parsed.clear();
     }
 
     public void dropLapsed() {
@@ -99,11 +160,10 @@ public final class Feeds {
 
     private void send(Collection<Receiver> some) {
         ClosedTimes pledged = pledge.get();
-        Map<Long, FeedEntries> parsedByIndex = new HashMap<>();
-        some.forEach(receiver -> send(receiver, pledged, parsedByIndex));
+        some.forEach(receiver -> send(receiver, pledged));
     }
 
-    private void send(Receiver receiver, ClosedTimes pledged, Map<Long, FeedEntries> parsedByIndex) {
+    private void send(Receiver receiver, ClosedTimes pledged) {
         while (receiver.sentIndex < state.index()) {
             FeedStep step = receiver.sentIndex == 0 ? null : tail.after(receiver.sentIndex);
             if (step == null && !leads) {
@@ -113,7 +173,7 @@ public final class Feeds {
                 receiver.acknowledge(state.index());
             } else if (receiver.unacknowledgedBytes < WINDOW_BYTES) {
                 FeedEntries entries =
-                        parsedByIndex.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
+                        parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
                 var feed = new ToHub.Feed(
                         context.group(),
                         step.previousIndex(),
@@ -148,6 +208,7 @@ public final class Feeds {
         long sentIndex;
         long unacknowledgedBytes;
         long heardAtMicros;
+        boolean wasHurried;
 
         Receiver(int server, FeedFilter filter) {
             this.server = server;

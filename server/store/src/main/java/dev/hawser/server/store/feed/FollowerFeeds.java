@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import java.util.function.BooleanSupplier;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
@@ -21,10 +22,10 @@ public final class FollowerFeeds {
     private final Deque<ToGroup.PassOn> held = new ArrayDeque<>();
     private long heldBytes;
 
-    public FollowerFeeds(GroupContext context, GroupState state, FeedTail tail) {
+    public FollowerFeeds(GroupContext context, GroupState state, FeedTail tail, BooleanSupplier mayFeed) {
         this.context = context;
         this.state = state;
-        feeds = Feeds.ofFollower(context, state, tail);
+        feeds = Feeds.ofFollower(context, state, tail, mayFeed);
     }
 
     /** Tells whether the message is one that a follower takes. */
@@ -48,8 +49,12 @@ public final class FollowerFeeds {
     }
 
     public void onApplied() {
-        feeds.onApplied();
+        feeds.onApplied(false);
         passOn();
+    }
+
+    public void stop() {
+        feeds.stop();
     }
 
     /** Forgets the hubs that have fallen silent, and tells whether any is left. */
@@ -62,6 +67,7 @@ public final class FollowerFeeds {
         while (!held.isEmpty() && held.element().index() <= state.index()) {
             ToGroup.PassOn passOn = held.remove();
             heldBytes -= passOn.votes().length();
+            feeds.onAwaitedAt(passOn.gateway());
             passOn.sendBy(context.courier());
         }
     }

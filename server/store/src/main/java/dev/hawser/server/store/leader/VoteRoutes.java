@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.store.feed.Feeds;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.world.Mailbox;
@@ -25,6 +26,7 @@ final class VoteRoutes {
 
     private final GroupContext context;
     private final GroupState state;
+    private final Feeds feeds;
     private final Map<Integer, Route> byGateway = new LinkedHashMap<>();
     private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
     private Timer flushing = Timer.NONE;
@@ -47,13 +49,15 @@ final class VoteRoutes {
         }
     }
 
-    VoteRoutes(GroupContext context, GroupState state) {
+    VoteRoutes(GroupContext context, GroupState state, Feeds feeds) {
+        this.feeds = feeds;
         this.context = context;
         this.state = state;
     }
 
     void send(Mailbox lane, ToLane.Voted voted) {
         if (byGateway.isEmpty() || !byGateway.containsKey(lane.server())) {
+            feeds.onAwaitedAt(lane.server());
             context.courier().send(lane, voted);
             return;
         }
