@@ -15,7 +15,7 @@ public final class Packets {
     }
 
     static void run(int groups, int gateways, int rate, int hot, int seed, int processes) {
-        var story = new Scenario(Shape.plain(3, 3, groups), seed);
+        var story = new Scenario(Shape.plain(3, 3, groups).with(dev.hawser.replication.ReplicationSettings.defaults()), seed);
         while (story.cluster.gateways().size() < gateways) story.cluster.addServer(false, true).start();
         story.cluster.awaitReady();
         int leader = story.leaderOf("share0").id();

@@ -130,11 +130,11 @@ public sealed interface ToHub extends Message {
         }
     }
 
-    /** Goes with the answer to {@code AskLatest}, and asks the gateway to spare the leader packets for the next few ticks. */
-    record Crowded(int group) implements ToHub {
+    /** Goes with the answer to {@code AskLatest}, and asks the hub to let a follower feed it for the next few ticks. If the group is paced, lanes gather attempts. */
+    record Crowded(int group, boolean isPaced) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(21).writeVarint(group);
+            out.writeByte(21).writeVarint(group).writeBoolean(isPaced);
         }
     }
 
@@ -188,7 +188,7 @@ public sealed interface ToHub extends Message {
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
             case 20 -> new NoCopy(in.readInt(), in.readInt());
-            case 21 -> new Crowded(in.readInt());
+            case 21 -> new Crowded(in.readInt(), in.readBoolean());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);
         };
     }

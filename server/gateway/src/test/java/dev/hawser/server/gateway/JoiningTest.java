@@ -150,6 +150,19 @@ class JoiningTest {
     }
 
     @Test
+    void aCopyOfAnotherEraThanTheFeedsIsNotUsed() {
+        scene.first.copyEra = 7;
+        ScriptedProcess process = scene.process();
+        process.askToOpen(yard);
+        scene.runMillis(200);
+        assertThat(process.holds(yard)).isFalse();
+
+        scene.first.copyEra = 0;
+        scene.runMillis(500);
+        assertThat(process.holds(yard)).isTrue();
+    }
+
+    @Test
     void entriesThatALateCopyAlreadyHoldsAreNotAppliedAgain() {
         scene.first.servingCopies = false;
         ScriptedProcess process = scene.process();

@@ -50,6 +50,9 @@ final class ScriptedLeader {
 
     boolean servingCopies = true;
 
+    /** The era that its copies name. Its feed names 0. */
+    long copyEra;
+
     /** The version of the set of stores that its votes name. */
     int storeSet = 1;
 
@@ -239,7 +242,7 @@ final class ScriptedLeader {
                     ask.chunk(),
                     isLast,
                     copy.index,
-                    0,
+                    copyEra,
                     Key.EMPTY,
                     Slice.of(copy.chunks.get(ask.chunk()))));
         }

@@ -105,7 +105,9 @@ public final class StoreGroup {
             } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
             } else if (FollowerFeeds.takes(message) && mayFeedAsFollower()) {
-                following = following != null ? following : new FollowerFeeds(context, state, tail, this::mayFeedAsFollower);
+                following = following != null
+                        ? following
+                        : new FollowerFeeds(context, state, tail, this::mayFeedAsFollower);
                 following.handle(server, message);
             }
         });

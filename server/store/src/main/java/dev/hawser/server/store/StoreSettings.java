@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param parkAfterMicros how long an undecided attempt may hold back views
  * @param askForVotesMicros how often a leader asks again for a missing vote. Its other waits for votes are multiples of this.
  * @param waitForMarkMicros how long an attempt waits for a prepared one that is in its way, before it is denied
- * @param lingerMicros how long a command that is in no hurry waits for a batch, how far apart a crowded group's batches are, and
+ * @param lingerMicros how long a command that is in no hurry waits for a batch, how far apart a paced group's batches are, and
  *     how often waits are looked at again
  * @param hotGapMicros how closely handoffs must follow each other for a key to count as hot
  * @param maxLagMicros how far in the past a group with a hot key may stamp its commits
@@ -20,8 +20,7 @@ import java.time.Duration;
  * @param slowTurnFactor a turn is slow beside another if its lease is over so many times as long
  * @param restFactor keys rest from slow turns so many times as long as one took. Quick writers then keep over half their rate
  * @param pipelinedCommands so many commands get a batch without waiting for the one in flight. At a port's peak they take 2 ms to arrive
- * @param crowdedCommits a sole data group is crowded while so many commits in a tick join a batch that has one already, and most
- *     writers are occasional
+ * @param crowdedCommits a sole data group can be crowded while so many commits in a tick join a batch that has one already
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  */

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.Collections;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.scenarios.Scenario.Sending;
 import dev.hawser.simulation.world.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,6 +58,7 @@ class FollowersFeedTest {
     void underLoadEachFollowerFeedsItsOwnHubAndHalfOfTheOthers() {
         crowd();
 
+        assertThat(of(ToHub.Crowded.class)).isNotEmpty().allMatch(word -> ((ToHub.Crowded) word.message()).isPaced());
         Map<Integer, Integer> sources = sources();
         story.cluster.stores().forEach(store -> assertThat(sources).containsEntry(store.id(), store.id()));
         assertThat(sources.values().stream()
@@ -209,12 +210,13 @@ class FollowersFeedTest {
     }
 
     @Test
-    void writersThatGoFlatOutAreNeverPaced() {
+    void writersThatGoFlatOutAreFedByFollowersButNeverPaced() {
         startWriters();
         story.passMillis(500);
 
         assertThat(writers.stream().mapToInt(writer -> writer.commits).sum()).isGreaterThan(2_000);
-        assertThat(of(ToHub.Crowded.class)).isEmpty();
+        assertThat(of(ToHub.Crowded.class)).noneMatch(word -> ((ToHub.Crowded) word.message()).isPaced());
+        assertThat(sources()).containsEntry(follower.id(), follower.id());
     }
 
     @Test

@@ -5,7 +5,7 @@ import dev.hawser.kernel.runtime.Timer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Lets a lane's attempts for a crowded leader leave together, once in each period. Each lane would otherwise send it a packet for most of them. */
+/** Lets a lane's attempts for a paced group leave together, once in each period. Each lane would otherwise send the leader a packet for most of them. */
 final class Gathering {
     private static final long PERIOD_MICROS = 4_000;
 
@@ -20,9 +20,9 @@ final class Gathering {
         this.loop = loop;
     }
 
-    /** Runs the task at once unless the leader is crowded, or earlier tasks wait. */
-    void add(boolean isCrowded, Runnable task) {
-        if (!isCrowded && waiting.isEmpty()) {
+    /** Runs the task at once unless the group is paced, or earlier tasks wait. */
+    void add(boolean isPaced, Runnable task) {
+        if (!isPaced && waiting.isEmpty()) {
             task.run();
             return;
         }

@@ -32,6 +32,7 @@ public final class GroupProgress {
     private volatile SignedBookmark lastSigned;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile long crowdedUntilMicros = Long.MIN_VALUE;
+    private volatile boolean isPaced;
     private volatile boolean feedStalled;
     private long highestAskedRound;
     private long highestHeardRound;
@@ -165,11 +166,17 @@ public final class GroupProgress {
     }
 
     /** Tells whether the leader has lately asked to be spared packets. */
-    public boolean isCrowded(long nowMicros) {
+    boolean isCrowded(long nowMicros) {
         return nowMicros < crowdedUntilMicros;
     }
 
-    void setCrowdedUntil(long micros) {
+    /** Tells whether it has also asked for attempts to be gathered. */
+    public boolean isPaced(long nowMicros) {
+        return isPaced && isCrowded(nowMicros);
+    }
+
+    void setCrowdedUntil(long micros, boolean paced) {
+        isPaced = paced;
         crowdedUntilMicros = micros;
     }
 

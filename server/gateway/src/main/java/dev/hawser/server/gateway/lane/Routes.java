@@ -101,9 +101,9 @@ public final class Routes {
         return paths.group(group).seemsLeaderless();
     }
 
-    /** See {@link GroupProgress#isCrowded}. */
-    public boolean isCrowded(int group) {
-        return hub.progress(group).isCrowded(loop.nowMicros());
+    /** See {@link GroupProgress#isPaced}. */
+    public boolean isPaced(int group) {
+        return hub.progress(group).isPaced(loop.nowMicros());
     }
 
     public boolean isUnreachable(int group) {

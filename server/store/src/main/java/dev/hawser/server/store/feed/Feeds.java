@@ -1,7 +1,6 @@
 package dev.hawser.server.store.feed;
 
 import dev.hawser.kernel.runtime.Timer;
-import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -55,7 +55,13 @@ public final class Feeds {
         return new Feeds(context, state, tail, state::closed, false, mayFeed);
     }
 
-    private Feeds(GroupContext context, GroupState state, FeedTail tail, Supplier<ClosedTimes> pledge, boolean leads, BooleanSupplier mayFeed) {
+    private Feeds(
+            GroupContext context,
+            GroupState state,
+            FeedTail tail,
+            Supplier<ClosedTimes> pledge,
+            boolean leads,
+            BooleanSupplier mayFeed) {
         this.mayFeed = mayFeed;
         this.leads = leads;
         this.pledge = pledge;
@@ -131,7 +137,8 @@ public final class Feeds {
 
     private void planUnhurried() {
         if (unhurried.equals(Timer.NONE)) {
-            unhurried = context.loop().schedule(UNHURRIED_LINGERS * context.settings().lingerMicros(), this::feedUnhurried);
+            unhurried = context.loop()
+                    .schedule(UNHURRIED_LINGERS * context.settings().lingerMicros(), this::feedUnhurried);
         }
     }
 
@@ -172,8 +179,7 @@ public final class Feeds {
                 context.sendToHub(receiver.server, startFor(receiver));
                 receiver.acknowledge(state.index());
             } else if (receiver.unacknowledgedBytes < WINDOW_BYTES) {
-                FeedEntries entries =
-                        parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
+                FeedEntries entries = parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
                 var feed = new ToHub.Feed(
                         context.group(),
                         step.previousIndex(),

@@ -1,11 +1,11 @@
 package dev.hawser.server.store.feed;
 
-import java.util.function.BooleanSupplier;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a follower does for gateways: it feeds them what it has applied, and passes the leader's votes on behind their entries.

@@ -2,13 +2,15 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.objects.TxId;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * Tells whether a group is <i>crowded</i>: so many processes commit at once that the leader's packets matter more than a few milliseconds.
+ * Tells whether a group has so many commits at once that its leader should be spared packets. It counts only the commits that share a
+ * batch with an earlier one, so a lone writer never counts, however quick it is.
  *
- * <p>It counts only the commits that share a batch with an earlier one, so a lone writer never crowds a group. And it counts them only while
- * most writers are occasional. A writer that starts a commit as soon as its last one has ended would lose its rate to any delay, and it
- * needs no pacing, since a busy leader slows it down.
+ * <p>Such a group is <i>paced</i>, which costs each commit a few milliseconds, only while most writers are occasional. A writer that starts
+ * a commit as soon as its last one has ended would lose its rate to that. It is <i>crowded</i>, so that followers feed the hubs at the cost
+ * of one hop, while it is paced or the commits come through many gateways.
  */
 final class Crowding {
     /** A process with no more commits than this in a tick loses about a tenth of its rate at worst. */
@@ -17,18 +19,24 @@ final class Crowding {
     /** Several times as many as a port has writers in a tick. Writers that share a slot count as one. */
     private static final int WRITER_SLOTS = 8_192;
 
+    /** The leader sends to up to four followers anyway, so they would save nothing with fewer gateways than this. */
+    private static final int MANY_GATEWAYS = 6;
+
     private final int threshold;
+    private final BitSet gateways = new BitSet();
     private final int[] attemptsByWriter = new int[WRITER_SLOTS];
     private int writers;
     private int frequentWriters;
     private long commits;
     private boolean isCrowded;
+    private boolean isPaced;
 
     Crowding(int threshold) {
         this.threshold = threshold;
     }
 
-    void onAttempt(TxId id) {
+    void onAttempt(int gateway, TxId id) {
+        gateways.set(gateway);
         int earlier = attemptsByWriter[Long.hashCode(id.origin()) & (WRITER_SLOTS - 1)]++;
         writers += earlier == 0 ? 1 : 0;
         frequentWriters += earlier == OCCASIONAL_COMMITS ? 1 : 0;
@@ -38,16 +46,24 @@ final class Crowding {
         commits += Math.max(0, commitCount - 1);
     }
 
-    /** It takes more to begin than to go on, or a load near the threshold would keep moving the hubs. */
-    void tick() {
-        boolean mostAreOccasional = (isCrowded ? 2 : 3) * frequentWriters <= writers;
-        isCrowded = (isCrowded ? 2 : 1) * (mostAreOccasional ? commits : 0) >= threshold;
+    /** Views of several groups need the leaders' pledges, and wait for the slowest group, so only a sole group is spared. */
+    void tick(boolean isSoleGroup) {
+        // It takes more to begin than to go on, or a load near the threshold would keep moving the hubs.
+        boolean isBusy = isSoleGroup && (isCrowded ? 2 : 1) * commits >= threshold;
+        isPaced = isBusy && (isPaced ? 2 : 3) * frequentWriters <= writers;
+        // A tiny threshold, as in the simulation, cannot demand more gateways than commits.
+        isCrowded = isPaced || (isBusy && gateways.cardinality() >= Math.min(MANY_GATEWAYS, threshold));
+        gateways.clear();
         if (writers > 0) {
             Arrays.fill(attemptsByWriter, 0);
         }
         writers = 0;
         frequentWriters = 0;
         commits = 0;
+    }
+
+    boolean isPaced() {
+        return isPaced;
     }
 
     boolean isCrowded() {

@@ -1,12 +1,13 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.store.feed.Feeds;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.feed.Feeds;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,7 +19,8 @@ import java.util.Objects;
  * Sends votes by way of the follower that feeds their gateway, so that a batch costs the leader a packet for each follower, and not for
  * each gateway. Such a vote could as well have been sent directly, so to its lane it is only one that the network has delayed.
  *
- * <p>A follower learns from the next batch that an entry is committed, so the votes wait for that batch and share its packet.
+ * <p>A follower learns from the next batch that an entry is committed, so in a paced group the votes wait for that batch and share its
+ * packet. In any other, the commit is announced at once, and they go with that.
  */
 final class VoteRoutes {
     private static final int LAPSE_TICKS = 3;
@@ -27,9 +29,11 @@ final class VoteRoutes {
     private final GroupContext context;
     private final GroupState state;
     private final Feeds feeds;
+    private final Replica replica;
     private final Map<Integer, Route> byGateway = new LinkedHashMap<>();
     private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
     private Timer flushing = Timer.NONE;
+    private boolean isPaced;
 
     private static final class Route {
         final int follower;
@@ -49,10 +53,16 @@ final class VoteRoutes {
         }
     }
 
-    VoteRoutes(GroupContext context, GroupState state, Feeds feeds) {
+    VoteRoutes(GroupContext context, GroupState state, Feeds feeds, Replica replica) {
+        this.replica = replica;
         this.feeds = feeds;
         this.context = context;
         this.state = state;
+    }
+
+    void setPaced(boolean paced) {
+        isPaced = paced;
+        replica.announceCommits(!paced && !byGateway.isEmpty());
     }
 
     void send(Mailbox lane, ToLane.Voted voted) {
@@ -61,8 +71,10 @@ final class VoteRoutes {
             context.courier().send(lane, voted);
             return;
         }
-        if (gathered.isEmpty()) {
+        if (gathered.isEmpty() && isPaced) {
             flushing = context.loop().schedule(context.settings().lingerMicros(), this::flush);
+        } else if (gathered.isEmpty()) {
+            context.loop().execute(this::flush);
         }
         voted.write(gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES)));
     }
