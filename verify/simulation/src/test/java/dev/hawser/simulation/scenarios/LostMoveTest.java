@@ -40,7 +40,7 @@ class LostMoveTest {
     }
 
     @Test
-    void aSourceThatHasLostAMoveStopsAndTheTargetGoesOn() {
+    void aSourceThatHasLostAMoveStopsAndItsFormerShareIsNotServed() {
         saveDisksOf(2);
         moveTo(3);
         add(writer, 10);
@@ -48,7 +48,7 @@ class LostMoveTest {
         rollBack();
 
         assertHasStopped(2);
-        assertThat(count(story.connect(SHARE))).isEqualTo(110);
+        assertIsNotServed();
     }
 
     @Test
@@ -59,6 +59,10 @@ class LostMoveTest {
         rollBack();
 
         assertHasStopped(3);
+        assertIsNotServed();
+    }
+
+    private void assertIsNotServed() {
         var opening = story.cluster.newClient(0).hawser().openAsync(List.of(SHARE));
         story.passMillis(3_000);
         assertThat(opening.isDone() && !opening.isCompletedExceptionally()).isFalse();
@@ -133,10 +137,6 @@ class LostMoveTest {
     private List<String> problems(SimulatedClient client) {
         return Json.read(story.await(client.hawser().adminAsync("status", "{}")), ClusterStatus.class)
                 .problems();
-    }
-
-    private static long count(SimulatedClient client) {
-        return client.share(SHARE).counter("boxes").get(client.hawser().snapshot());
     }
 
     private void saveDisksOf(int... groups) {
