@@ -45,7 +45,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     public NettyLink(NettyLoop loop, Framing framing) {
         this.loop = loop;
-        this.outbox = new Outbox(loop, framing, this::afterFlush);
+        this.outbox = new Outbox(loop::executeFlush, framing, this::afterFlush);
     }
 
     /** Names the listener, before the first message is read. */

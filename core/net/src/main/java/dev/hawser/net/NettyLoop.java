@@ -1,5 +1,6 @@
 package dev.hawser.net;
 
+import java.util.ArrayDeque;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.net.channel.Sockets;
@@ -32,7 +33,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Consumer<Throwable>> deathListeners = new ConcurrentLinkedQueue<>();
-    private volatile boolean closed;
+    private final Queue<Runnable> flushes = new ArrayDeque<>();
+ private final Runnable runFlushes = this::runFlushes;
+ private boolean flushesPosted;
+private volatile boolean closed;
     private volatile boolean died;
 
     /**
@@ -43,7 +47,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         ThreadFactory threads = body -> new LoopThread(this, body, threadName);
-        this.eventLoop = Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure) : plainLoop(threads);
+        this.eventLoop = Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFlushes) : plainLoop(threads);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.
@@ -123,6 +127,22 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
         } catch (RejectedExecutionException closedMeanwhile) {
             // A closed loop drops its tasks, as a stopped process would.
+        }
+    }
+
+    /** Posts a write to a socket, from this loop. Unlike other tasks, it is never put off until the loop has read its sockets again. */
+    public void executeFlush(Runnable flush) {
+        flushes.add(flush);
+        if (!flushesPosted) {
+            flushesPosted = true;
+            execute(runFlushes);
+        }
+    }
+
+    private void runFlushes() {
+        flushesPosted = false;
+        for (int left = flushes.size(); left > 0; left--) {
+            runGuarded(flushes.remove());
         }
     }
 

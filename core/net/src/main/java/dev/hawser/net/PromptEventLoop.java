@@ -17,15 +17,17 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
     private static final long PASS_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
+ private final Runnable afterPass;
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
-    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure) {
-        return new PromptEventLoop(threads, onFailure);
+    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
+        return new PromptEventLoop(threads, onFailure, afterPass);
     }
 
-    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure) {
+    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
+ this.afterPass = afterPass;
     }
 
     @Override
@@ -43,7 +45,8 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
             }
             runGuarded(task);
         }
-        afterRunningAllTasks();
+        afterPass.run();
+afterRunningAllTasks();
         return ranAny;
     }
 

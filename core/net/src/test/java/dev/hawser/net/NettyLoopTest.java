@@ -59,6 +59,19 @@ class NettyLoopTest {
     }
 
     @Test
+    void aFlushIsNotPutOffByAPassThatHasRunOutOfTime() throws Exception {
+        loop.execute(() -> {
+            loop.schedule(0, () -> events.add("next pass"));
+            loop.executeFlush(() -> events.add("flush"));
+            for (long end = loop.nowMicros() + 1_000; loop.nowMicros() < end; ) {
+                Thread.onSpinWait();
+            }
+        });
+
+        assertThat(List.of(events.take(), events.take())).containsExactly("flush", "next pass");
+    }
+
+    @Test
     void manyClientsShareAFewLoopsThatEndWithTheLastClient() throws Exception {
         List<NettyLoop> leased =
                 Stream.generate(ClientLoops::acquire).limit(200).toList();

@@ -23,8 +23,8 @@ public record ReplicasMesh(Mesh direct, Paths paths) implements Mesh {
     }
 
     @Override
-    public void send(Mailbox to, byte[] head, byte[] tail) {
-        direct.send(to, head, tail);
+    public void sendAtOnce(Mailbox to, byte[] head, byte[] tail) {
+        direct.sendAtOnce(to, head, tail);
     }
 
     @Override

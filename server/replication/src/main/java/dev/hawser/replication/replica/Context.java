@@ -256,10 +256,12 @@ final class Context {
             if (wayRound != null) {
                 envelope = new Envelope(term, run, shown, new Message.Relayed(self, envelope.encode()));
             }
-            if (inOrder) {
+            if (message instanceof Message.Append) {
                 var head = new ByteWriter();
                 byte[] tail = envelope.writeAllButTail(head);
-                way.send(mailbox, head.toArray(), tail);
+                way.sendAtOnce(mailbox, head.toArray(), tail);
+} else if (inOrder) {
+ way.send(mailbox, envelope.encode());
             } else {
                 way.sendAhead(mailbox, envelope.encode());
             }

@@ -26,8 +26,11 @@ public interface Mesh {
     /** Sends a message, which nobody changes afterwards. Any loop may call it. */
     void send(Mailbox to, byte[] message);
 
-    /** Sends one message that is made of two arrays, which spares the caller a copy of a large tail. */
-    default void send(Mailbox to, byte[] head, byte[] tail) {
+    /**
+     * Sends one message that is made of two arrays, which spares the caller a copy of a large tail. Unlike other messages it does not wait
+     * for those that the loop sends later in this pass, as making them may take longer than a network hop.
+     */
+    default void sendAtOnce(Mailbox to, byte[] head, byte[] tail) {
         send(to, ByteWriter.after(head).writeRaw(tail).toArray());
     }
 

@@ -89,13 +89,14 @@ public final class NettyMesh implements Mesh {
     }
 
     @Override
-    public void send(Mailbox to, byte[] head, byte[] tail) {
+    public void sendAtOnce(Mailbox to, byte[] head, byte[] tail) {
         Outbound outbound = outboundTo(to);
         if (outbound == null) {
-            Mesh.super.send(to, head, tail);
+            Mesh.super.sendAtOnce(to, head, tail);
         } else {
             checkSize(head.length + tail.length);
             outbound.send(Tags.of(to.kind(), to.number()), head, tail);
+ outbound.flush();
         }
     }
 

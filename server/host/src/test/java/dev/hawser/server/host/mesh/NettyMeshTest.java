@@ -70,7 +70,7 @@ class NettyMeshTest {
         for (int tailBytes : new int[] {0, 1, (256 << 10) - 12, (256 << 10) - 11, (256 << 10) - 10, 3 << 20}) {
             byte[] tail = new byte[tailBytes];
             new Random(tailBytes).nextBytes(tail);
-            one.loops.get(1).execute(() -> one.mesh.send(group(2, 1), head, tail));
+            one.loops.get(1).execute(() -> one.mesh.sendAtOnce(group(2, 1), head, tail));
 
             assertThat(delivered.take().message())
                     .isEqualTo(ByteWriter.after(head).writeRaw(tail).toArray());
