@@ -1,6 +1,5 @@
 package dev.hawser.net;
 
-import java.util.ArrayDeque;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.net.channel.Sockets;
@@ -11,6 +10,7 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,9 +34,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Consumer<Throwable>> deathListeners = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
- private final Runnable runFlushes = this::runFlushes;
- private boolean flushesPosted;
-private volatile boolean closed;
+    private final Runnable runFlushes = this::runFlushes;
+    private boolean flushesPosted;
+    private volatile boolean closed;
     private volatile boolean died;
 
     /**
@@ -47,7 +47,8 @@ private volatile boolean closed;
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
         ThreadFactory threads = body -> new LoopThread(this, body, threadName);
-        this.eventLoop = Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFlushes) : plainLoop(threads);
+        this.eventLoop =
+                Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFlushes) : plainLoop(threads);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.

@@ -17,7 +17,7 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
     private static final long PASS_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
- private final Runnable afterPass;
+    private final Runnable afterPass;
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
     static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
@@ -27,7 +27,7 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
     private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
- this.afterPass = afterPass;
+        this.afterPass = afterPass;
     }
 
     @Override
@@ -46,7 +46,7 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
             runGuarded(task);
         }
         afterPass.run();
-afterRunningAllTasks();
+        afterRunningAllTasks();
         return ranAny;
     }
 

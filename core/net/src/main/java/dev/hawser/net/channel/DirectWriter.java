@@ -3,33 +3,52 @@ package dev.hawser.net.channel;
 import dev.hawser.kernel.bytes.Slice;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a message straight to a native socket, past a pipeline that would not change its bytes.
+ * Writes a message straight to a native socket, past a pipeline that would do nothing to its bytes but encrypt them.
  *
- * <p>A lane writes to hundreds of sockets in turn, so none of a channel's objects is in the processor's cache. The pipeline touches
- * over a dozen of them for each write, and this touches two.
+ * <p>A lane writes to hundreds of sockets in turn, so none of a channel's objects is in the processor's cache, and the pipeline touches
+ * over a dozen of them for each write. It is still used for whatever cannot be written at once.
  */
 final class DirectWriter {
-    private static final FastThreadLocal<ByteBuffer> BUFFERS = new FastThreadLocal<>() {
+    private static final int PLAIN_BYTES = Framing.LENGTH.chunkBytes();
+    /** The engine demands room for a full record, however little it is given. */
+    private static final int ENCRYPTED_BYTES = 2 * PLAIN_BYTES;
+
+    /** The JDK's cipher is quick only from heap to heap, and a socket takes only native memory. */
+    private record Buffers(ByteBuffer plain, ByteBuffer encrypted, ByteBuffer outgoing) {}
+
+    private static final FastThreadLocal<Buffers> BUFFERS = new FastThreadLocal<>() {
         @Override
-        protected ByteBuffer initialValue() {
-            return ByteBuffer.allocateDirect(Framing.LENGTH.chunkBytes());
+        protected Buffers initialValue() {
+            return new Buffers(
+                    ByteBuffer.allocate(PLAIN_BYTES),
+                    ByteBuffer.allocate(ENCRYPTED_BYTES),
+                    ByteBuffer.allocateDirect(ENCRYPTED_BYTES));
         }
     };
 
     private final Channel channel;
     private final Socket socket;
+    private final @Nullable SSLEngine engine;
+    private final ChannelOutboundInvoker belowTls;
     private boolean channelMayHoldBytes = true;
 
-    DirectWriter(Channel channel) {
+    DirectWriter(Channel channel, @Nullable SslHandler tls) {
         this.channel = channel;
         this.socket = (Socket) ((UnixChannel) channel).fd();
+        this.engine = tls == null ? null : tls.engine();
+        this.belowTls = tls == null ? channel : channel.pipeline().context(tls);
     }
 
     /** Must be told of each write through the pipeline, whose bytes it would otherwise overtake. */
@@ -41,9 +60,10 @@ final class DirectWriter {
         return channelMayHoldBytes;
     }
 
-    /** Writes a message that fits into a chunk, after its length, and tells whether it did. What the socket leaves goes to the channel. */
+    /** Takes a message that fits into a chunk, unless earlier bytes are waiting, and tells whether it did. */
     boolean tryWrite(Slice message) {
-        if (channelMayHoldBytes) {
+        // TLS has messages of its own, such as a change of keys, of which nobody tells this writer.
+        if (channelMayHoldBytes || engine != null) {
             ChannelOutboundBuffer held = channel.unsafe().outboundBuffer();
             channelMayHoldBytes = held == null || held.totalPendingWriteBytes() > 0;
         }
@@ -51,21 +71,36 @@ final class DirectWriter {
         if (channelMayHoldBytes || !socket.isOpen()) {
             return false;
         }
-        ByteBuffer buffer = BUFFERS.get().clear();
-        buffer.putInt(message.length())
+        Buffers buffers = BUFFERS.get();
+        ByteBuffer plain = (engine == null ? buffers.outgoing() : buffers.plain()).clear();
+        plain.putInt(message.length())
                 .put(message.array(), message.offset(), message.length())
                 .flip();
         try {
-            buffer.position(socket.send(buffer, 0, buffer.limit()));
+            ByteBuffer outgoing = engine == null ? plain : encrypt(engine, buffers);
+            outgoing.position(socket.send(outgoing, 0, outgoing.limit()));
+            passOnRest(outgoing, belowTls);
+            passOnRest(plain, channel);
         } catch (IOException broken) {
-            // The pipeline's write fails too, and ends the link in the usual way.
-            return false;
-        }
-        if (buffer.hasRemaining()) {
-            notePipelineWrite();
-            channel.writeAndFlush(
-                    channel.alloc().ioBuffer(buffer.remaining()).writeBytes(buffer), channel.voidPromise());
+            channel.pipeline().fireExceptionCaught(broken);
         }
         return true;
+    }
+
+    /** Encrypts as much as the engine takes. It may stop early while it closes, or negotiates anew. */
+    private static ByteBuffer encrypt(SSLEngine engine, Buffers buffers) throws SSLException {
+        ByteBuffer encrypted = buffers.encrypted().clear();
+        boolean getsOn = true;
+        while (getsOn && buffers.plain().hasRemaining()) {
+            getsOn = engine.wrap(buffers.plain(), encrypted).bytesProduced() > 0;
+        }
+        return buffers.outgoing().clear().put(encrypted.flip()).flip();
+    }
+
+    private void passOnRest(ByteBuffer bytes, ChannelOutboundInvoker to) {
+        if (bytes.hasRemaining()) {
+            notePipelineWrite();
+            to.writeAndFlush(channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes), channel.voidPromise());
+        }
     }
 }

@@ -111,10 +111,11 @@ public final class Sockets {
         }
     }
 
-    /** Returns a writer for a channel with a native socket and no TLS, and else null. */
+    /** Returns a writer for a channel with a native socket and no handshake in progress, and else null. */
     static @Nullable DirectWriter directWriter(Channel channel) {
-        boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
-        return EPOLL && isPlain && channel instanceof EpollSocketChannel ? new DirectWriter(channel) : null;
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        boolean isReady = tls == null || tls.handshakeFuture().isSuccess();
+        return EPOLL && isReady && channel instanceof EpollSocketChannel ? new DirectWriter(channel, tls) : null;
     }
 
     private static boolean hasClass(String name) {

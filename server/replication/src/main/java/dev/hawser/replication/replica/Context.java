@@ -260,8 +260,8 @@ final class Context {
                 var head = new ByteWriter();
                 byte[] tail = envelope.writeAllButTail(head);
                 way.sendAtOnce(mailbox, head.toArray(), tail);
-} else if (inOrder) {
- way.send(mailbox, envelope.encode());
+            } else if (inOrder) {
+                way.send(mailbox, envelope.encode());
             } else {
                 way.sendAhead(mailbox, envelope.encode());
             }

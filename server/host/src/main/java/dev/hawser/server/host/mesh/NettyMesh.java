@@ -96,7 +96,7 @@ public final class NettyMesh implements Mesh {
         } else {
             checkSize(head.length + tail.length);
             outbound.send(Tags.of(to.kind(), to.number()), head, tail);
- outbound.flush();
+            outbound.flush();
         }
     }
 
