@@ -1,5 +1,6 @@
 package dev.hawser.client;
 
+import dev.hawser.client.threads.Wakeups;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
@@ -49,6 +50,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
     private final GuardedLoop loop;
+    private final Wakeups wakeups;
     private final Intake intake;
     private final Shortcuts shortcuts;
     private final Requests requests;
@@ -63,6 +65,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         connection = new Connection(settings, loop, dialer, this);
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
+        wakeups = new Wakeups(loop);
         views = new Views(loop, connection, inbox, settings.executor(), this);
         intake = new Intake(views, connection, this::isOpening);
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
@@ -71,8 +74,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         openings = new Openings(loop, requests, views, intake::tellMainSession, connection::probeEarly);
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
-        calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests);
-        bodies = new Bodies(settings, loop, inbox, completions, views, ids, calls);
+        calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, completions);
+        bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
     }
 
@@ -90,6 +93,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         shortcuts.closeAll();
         inbox.close();
         calls.close();
+        wakeups.wakeAll();
         questions.close();
         completions.flush();
         connected.completeExceptionally(Problems.toException(why));
@@ -112,6 +116,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers.endChanges();
         inbox.closeAfterFailure();
         bodies.endAll();
+        wakeups.wakeAll();
         questions.close();
         completions.flush();
         connected.completeExceptionally(Problems.toException(why));

@@ -8,12 +8,16 @@ import java.util.concurrent.RejectedExecutionException;
 
 /**
  * The way off the loop for results, whose futures run the application's code when they complete. The loop hands over
- * one task a turn. That task gives each result a task of its own, so one slow callback delays no other.
+ * one task for a few dozen results. That task gives each result a task of its own, so one slow callback delays no other.
  */
 public final class Completions {
+    /** The application can go on with so many while the loop ends more calls. */
+    private static final int MOST_WAITING = 32;
+
     private final Loop loop;
     private final Executor executor;
     private List<Runnable> waiting = new ArrayList<>();
+    private boolean flushPosted;
 
     public Completions(Loop loop, Executor executor) {
         this.loop = loop;
@@ -22,10 +26,21 @@ public final class Completions {
 
     /** Called on the loop. */
     public void add(Runnable completion) {
-        if (waiting.isEmpty()) {
-            loop.execute(this::flush);
-        }
         waiting.add(completion);
+        if (!flushPosted) {
+            flushPosted = true;
+            loop.execute(() -> {
+                flushPosted = false;
+                flush();
+            });
+        }
+    }
+
+    /** Called on the loop, between two calls' endings. */
+    public void flushIfMany() {
+        if (waiting.size() >= MOST_WAITING) {
+            flush();
+        }
     }
 
     /** Called on the loop. */

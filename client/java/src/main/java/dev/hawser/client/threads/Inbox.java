@@ -11,11 +11,9 @@ import java.util.Queue;
  * goes out as one message. Unlike the loop, it tells a caller who comes too late, who can then answer for itself.
  */
 public final class Inbox {
-    /** Lets sockets, timers and the loop's other clients have their turn. */
-    private static final int TASKS_PER_PASS = 512;
+    /** Lets sockets, timers and the loop's other clients have their turn, and the servers begin on what has been sent. */
+    private static final int TASKS_PER_PASS = 128;
 
-    /** What so many tasks need fits in the nearest cache. */
-    private static final int TASKS_PER_BATCH = 16;
 
     private final Loop loop;
     private final Runnable afterTasks;
@@ -98,9 +96,9 @@ public final class Inbox {
 
     /** Takes a batch of tasks, and returns how many. */
     private int take() {
-        List<Object[]> batch = new ArrayList<>(TASKS_PER_BATCH);
+        List<Object[]> batch = new ArrayList<>(Prefetcher.GROUPS_AT_ONCE);
         synchronized (this) {
-            while (batch.size() < TASKS_PER_BATCH && !posted.isEmpty()) {
+            while (batch.size() < Prefetcher.GROUPS_AT_ONCE && !posted.isEmpty()) {
                 batch.add(posted.remove());
             }
         }

@@ -6,7 +6,10 @@ import java.util.List;
  * Loads objects that other cores have written into this core's cache, many at a time. Each would else stall the loop for a tenth of a
  * microsecond, and a call has dozens. Java has no instruction for that, so this reads a little of each.
  */
-final class Prefetcher {
+public final class Prefetcher {
+    /** What so many calls need fits in the nearest cache. */
+    public static final int GROUPS_AT_ONCE = 16;
+
     private static final int CACHE_LINE_BYTES = 64;
 
     /** The processor foresees the rest of a longer array by itself. */
@@ -16,7 +19,7 @@ final class Prefetcher {
     @SuppressWarnings("UnusedVariable")
     private int sink;
 
-    void load(List<Object[]> groups) {
+    public void load(List<Object[]> groups) {
         int sum = 0;
         for (int i = 0; i < groups.size(); i++) {
             sum += groups.get(i).length;

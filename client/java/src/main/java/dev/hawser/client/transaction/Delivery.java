@@ -29,7 +29,11 @@ final class Delivery {
     private @Nullable Submission submission;
     private @Nullable Object value;
     private @Nullable Throwable thrown;
-    private long sentMicros;
+    /** The size of the attempt, which spares the ending a look at it. */
+    private int retainedBytes;
+
+    /** When the attempt was sent, and the time that its size explains. */
+    private long uploadedAtMicros;
     private long resendAtMicros;
 
     /** The last probe before the latest copy, or -1 once that copy has been answered. */
@@ -88,7 +92,8 @@ final class Delivery {
         submission = next;
         value = nextValue;
         thrown = nextThrown;
-        return calls.admission.retain(next.bytes);
+        retainedBytes = next.bytes;
+        return calls.admission.retain(retainedBytes);
     }
 
     void release() {
@@ -100,7 +105,7 @@ final class Delivery {
             resolution = null;
         }
         if (submission != null) {
-            calls.admission.retain(-submission.bytes);
+            calls.admission.retain(-retainedBytes);
             submission = null;
         }
     }
@@ -114,8 +119,9 @@ final class Delivery {
     void send() {
         Submission attempt = Objects.requireNonNull(submission);
         attempts.open(attempt.attempt.number(), attempt.writes);
-        sentMicros = calls.loop.nowMicros();
-        sendCopy(sentMicros);
+        long nowMicros = calls.clock.nowMicros();
+        uploadedAtMicros = nowMicros + attempt.transferMicros();
+        sendCopy(nowMicros);
     }
 
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
@@ -186,7 +192,7 @@ final class Delivery {
     /** Returns how long the attempt has been on its way, less what its size explains. */
     long delayMicros(long nowMicros) {
         return Math.max(
-                0, nowMicros - sentMicros - Objects.requireNonNull(submission).transferMicros());
+                0, nowMicros - uploadedAtMicros);
     }
 
     @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.

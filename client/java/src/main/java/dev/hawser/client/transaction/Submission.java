@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Submission {
     private static final Comparator<Draft.Touch> BY_SHARE = Comparator.comparingInt(touch -> touch.share.id());
 
+    // These only size the first array for the message.
+    private static final int HEAD_BYTES = 128;
+    private static final int USUAL_BYTES_PER_ITEM = 24;
+
     final Attempt attempt;
     final byte[] message;
 
@@ -72,11 +76,12 @@ final class Submission {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
         List<Part> parts = new ArrayList<>(touches.size());
+        long fieldBytes = 0;
         for (Draft.Touch touch : touches) {
             Part whole = touch.writer.toPart(touch.share.id());
             Part part = onlyReads ? new Part(whole.share(), whole.reads(), List.of(), List.of()) : whole;
             if (!part.isEmpty()) {
-                check(touch.share, part);
+                fieldBytes += check(touch.share, part);
                 parts.add(part);
                 shares.add(touch.share);
                 noteKeys(touch, part);
@@ -91,7 +96,7 @@ final class Submission {
                     "It has %,d reads and writes, with two for each share, and the limit is %,d. Split the work into several transactions."
                             .formatted(items, Attempt.MAX_ITEMS));
         }
-        var out = new ByteWriter(512);
+        var out = new ByteWriter(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
         new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
@@ -225,9 +230,11 @@ final class Submission {
         }
     }
 
-    /** Catches here what a gateway would end the whole session for. */
-    private static void check(ShareHandle share, Part part) {
+    /** Catches here what a gateway would end the whole session for, and returns the size of the fields written. */
+    private static long check(ShareHandle share, Part part) {
+        long fieldBytes = 0;
         for (Write write : part.writes()) {
+            fieldBytes += write.fieldBytes();
             if (write.fieldBytes() > Fields.MAX_OBJECT_BYTES) {
                 throw new Unsendable(
                         RefusalReason.TOO_LARGE,
@@ -241,6 +248,7 @@ final class Submission {
         }
         try {
             part.check();
+            return fieldBytes;
         } catch (MalformedException broken) {
             throw new Unsendable(
                     RefusalReason.INVALID, "In share '" + share.name() + "', " + broken.getMessage() + ".");

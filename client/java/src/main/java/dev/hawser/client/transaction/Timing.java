@@ -30,7 +30,7 @@ final class Timing {
     }
 
     void onNewStage(Stage ended, Stage next, @Nullable StageListener listener) {
-        long nowMicros = calls.loop.nowMicros();
+        long nowMicros = calls.clock.nowMicros();
         long tookMicros = inStageMicros(nowMicros);
         stageSinceMicros = nowMicros;
         hasWaitedForSession |= next == Stage.QUEUED && !calls.hasSession();
@@ -66,7 +66,7 @@ final class Timing {
 
     /** An attempt that was sent at the last moment would turn a plain no into an unknown. One that has not waited may take that risk. */
     boolean isTooLateToSend(boolean hasNotWaited) {
-        long leftMicros = deadlineMicros - calls.loop.nowMicros();
+        long leftMicros = deadlineMicros - calls.clock.nowMicros();
         return leftMicros <= 0 || (!hasNotWaited && leftMicros <= neededForAnswerMicros());
     }
 
