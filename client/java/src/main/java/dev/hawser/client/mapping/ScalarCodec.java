@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import java.util.function.LongFunction;
 import dev.hawser.client.values.Tag;
 import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -94,11 +95,11 @@ record ScalarCodec(
         table.add(Boolean.class, Values::ofBoolean, Values::toBoolean).primitive(boolean.class, Boolean.class, false);
         table.whole(Long.class, Long.MIN_VALUE, Long.MAX_VALUE, number -> number)
                 .primitive(long.class, Long.class, 0L);
-        table.whole(Integer.class, Integer.MIN_VALUE, Integer.MAX_VALUE, Long::intValue)
+        table.whole(Integer.class, Integer.MIN_VALUE, Integer.MAX_VALUE, number -> (int) number)
                 .primitive(int.class, Integer.class, 0);
-        table.whole(Short.class, Short.MIN_VALUE, Short.MAX_VALUE, Long::shortValue)
+        table.whole(Short.class, Short.MIN_VALUE, Short.MAX_VALUE, number -> (short) number)
                 .primitive(short.class, Short.class, (short) 0);
-        table.whole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, Long::byteValue)
+        table.whole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, number -> (byte) number)
                 .primitive(byte.class, Byte.class, (byte) 0);
         table.add(
                         Double.class,
@@ -181,7 +182,7 @@ record ScalarCodec(
         }
 
         /** Takes any narrower whole number too, so that an update may give a {@code long} field the literal 1. */
-        <T> Table whole(Class<T> type, long min, long max, Function<Long, T> narrow) {
+        <T> Table whole(Class<T> type, long min, long max, LongFunction<T> narrow) {
             Function<Object, byte[]> encoder = value -> {
                 boolean whole = value instanceof Long
                         || value instanceof Integer

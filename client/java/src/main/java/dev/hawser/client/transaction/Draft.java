@@ -44,6 +44,9 @@ final class Draft implements RawTransaction {
     /** A view in which nothing that the run has read is overwritten. The loop often has the same one as the body's thread had. */
     private View currentIn;
 
+    /** The time of that view. */
+    private long currentAt;
+
     /** Recorded as well as thrown, so that a body which swallows the signal still cannot commit. */
     private @Nullable Stop stop;
 
@@ -65,6 +68,7 @@ final class Draft implements RawTransaction {
         this.closingsBefore = views.closings();
         this.snapshot = views.latest();
         this.currentIn = snapshot;
+        this.currentAt = snapshot.time();
         this.views = views;
     }
 
@@ -96,6 +100,7 @@ final class Draft implements RawTransaction {
             // The body may read more, which has not been compared with this view.
             touches.values().forEach(touch -> touch.unchangedIn = touch.writer.base());
             currentIn = snapshot;
+            currentAt = snapshot.time();
         }
         return lostOn != null;
     }
@@ -187,7 +192,12 @@ final class Draft implements RawTransaction {
             }
         }
         currentIn = view;
+        currentAt = view.time();
         return null;
+    }
+
+    long currentAt() {
+        return currentAt;
     }
 
     boolean isOutdatedIn(View view) {

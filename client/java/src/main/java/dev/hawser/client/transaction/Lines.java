@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import java.util.function.LongConsumer;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.runtime.WaitForecast;
@@ -172,6 +173,12 @@ final class Lines {
                 awaitingTurns.remove(turnShare);
             }
             turnShare = null;
+        }
+
+        void forEachKey(LongConsumer action) {
+            for (int i = 0; i < keyCount; i++) {
+                action.accept(keys[i]);
+            }
         }
 
         /** Leaves all lines. */

@@ -56,18 +56,9 @@ final class LocalRetries {
             return null;
         }
         lostOn = null;
-        boolean isUsedAgain = uses(run, target);
+        boolean isUsedAgain = run.uses(target);
         reruns.onRerun(isUsedAgain);
         return isUsedAgain && hopesForOtherKeys ? target : null;
-    }
-
-    private static boolean uses(Submission run, ShareKey target) {
-        for (Claim claim : Claim.of(run.attempt)) {
-            if (claim.share() == target.share.id() && claim.span().contains(target.key)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     boolean allowsWait(Submission run, ShareKey obstacle) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.commit.Claim;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.values.CollectionKey;
@@ -55,6 +56,9 @@ final class Submission {
 
     final int firstOnlyWritten;
     final int firstOnlyRead;
+
+    /** Whether the {@link #lineHashes} stand for all that it uses, as it has no range, guard or change to an order. */
+    boolean usesOnlySingleKeys = true;
 
     private final boolean touchesNothing;
 
@@ -114,6 +118,19 @@ final class Submission {
         for (int i = 0; i < lineHashes.length; i++) {
             lineHashes[i] = keyAt(i).hash;
         }
+    }
+
+    /** Tells whether a turn for it would claim the key. */
+    boolean uses(ShareKey target) {
+        if (!usesOnlySingleKeys) {
+            return Claim.of(attempt).stream().anyMatch(claim -> claim.share() == target.share.id() && claim.span().contains(target.key));
+        }
+        for (long hash : lineHashes) {
+            if (hash == target.hash) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the key that has this place among the {@link #lineHashes}. */
@@ -210,6 +227,7 @@ final class Submission {
 
     private void noteKeys(Draft.Touch touch, Part part) {
         for (Write write : part.writes()) {
+            usesOnlySingleKeys &= !write.changesAnOrder();
             if (!write.changesAnOrder()) {
                 (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten)
                         .add(new ShareKey(touch.share, write.key()));
@@ -222,7 +240,9 @@ final class Submission {
                     .forEach((key, condition) -> conditions.put(new ShareKey(touch.share, key), condition));
         }
         hasFalseGuard |= touch.writer.hasFalseGuard();
+        usesOnlySingleKeys &= part.guards().isEmpty();
         for (Span read : part.reads()) {
+            usesOnlySingleKeys &= read instanceof Key;
             if (read instanceof Key key
                     && (part.writes().isEmpty() || touch.writer.writesTo(key).isEmpty())) {
                 onlyRead.add(new ShareKey(touch.share, key));
