@@ -9,11 +9,11 @@ import java.util.concurrent.Executors;
  * them. Their threads are daemons, which start on demand and end when they have been idle for a while.
  */
 final class DefaultExecutors {
-    /** Runs the bodies of asynchronous transactions, and completes futures. */
-    static final Executor WORK = new WorkerPool(Math.max(2, Runtime.getRuntime().availableProcessors()));
-
     /** Has a thread for each watcher that is in a call. A watcher has one call at a time, which bounds their number. */
     static final Executor WATCHERS = Executors.newCachedThreadPool(DefaultExecutors::newWatcherThread);
+
+    /** Runs the bodies of asynchronous transactions, and completes futures. */
+    static final Executor WORK = new WorkerPool(Math.max(2, Runtime.getRuntime().availableProcessors()), WATCHERS);
 
     private DefaultExecutors() {}
 

@@ -1,10 +1,12 @@
 package dev.hawser;
 
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,19 @@ final class WorkerPool implements Executor {
     /** A thread that waits inside a task may be lent to this pool, and must come back. */
     private static final int TASKS_PER_CALL = 1_024;
 
+    private static final long CHECK_MILLIS = 10;
+
     private final ForkJoinPool threads;
+    private final Executor afterAWhile;
+    private final AtomicBoolean isCheckDue = new AtomicBoolean();
+    private volatile boolean hasArrivedSinceCheck;
     private final Queue<Task> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isThreadCalled = new AtomicBoolean();
     private final Runnable work = this::work;
 
-    WorkerPool(int size) {
+    /** Takes where to get a thread when one of its own does not come. */
+    WorkerPool(int size, Executor spare) {
+        afterAWhile = CompletableFuture.delayedExecutor(CHECK_MILLIS, TimeUnit.MILLISECONDS, spare);
         threads = new ForkJoinPool(size, Worker::new, null, false);
     }
 
@@ -42,7 +51,11 @@ final class WorkerPool implements Executor {
     private void callThread() {
         if (!isThreadCalled.get() && !waiting.isEmpty() && isThreadCalled.compareAndSet(false, true)) {
             try {
+                boolean hasBusyThreads = threads.getActiveThreadCount() > 0;
                 threads.execute(work);
+                if (hasBusyThreads) {
+                    checkLater();
+                }
             } catch (RuntimeException | Error noThread) {
                 isThreadCalled.set(false);
                 throw noThread;
@@ -50,7 +63,32 @@ final class WorkerPool implements Executor {
         }
     }
 
+    private void checkLater() {
+        if (!isCheckDue.get() && isCheckDue.compareAndSet(false, true)) {
+            afterAWhile.execute(this::check);
+        }
+    }
+
+    /**
+     * The pool of JDK 17 overlooks a task that comes just as a thread goes idle, and leaves it to the busy ones, which may be blocked. Only
+     * that kind of pool replaces a thread that waits for a future, though, and callbacks that do so would else run out of threads.
+     */
+    private void check() {
+        boolean isOverdue = !hasArrivedSinceCheck;
+        hasArrivedSinceCheck = false;
+        isCheckDue.set(false);
+        if (!isThreadCalled.get()) {
+            return;
+        }
+        if (isOverdue && threads.getActiveThreadCount() < threads.getParallelism()) {
+            work();
+        } else {
+            checkLater();
+        }
+    }
+
     private void work() {
+        hasArrivedSinceCheck = true;
         isThreadCalled.set(false);
         Task task;
         for (int count = 0; count < TASKS_PER_CALL && (task = waiting.poll()) != null; count++) {

@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WorkerPoolTest {
-    private final WorkerPool pool = new WorkerPool(4);
+    private final WorkerPool pool = new WorkerPool(4, task -> new Thread(task).start());
 
     @Test
     void aTaskThatBlocksDelaysNeitherThoseBehindItNorOneThatItGave() {

@@ -1,6 +1,5 @@
 package dev.hawser.client;
 
-import dev.hawser.client.threads.Wakeups;
 import dev.hawser.ConnectionState;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.connection.Connection;
@@ -12,6 +11,7 @@ import dev.hawser.client.threads.Completions;
 import dev.hawser.client.threads.GuardedLoop;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.threads.ListenerFailures;
+import dev.hawser.client.threads.Wakeups;
 import dev.hawser.client.transaction.Bodies;
 import dev.hawser.client.transaction.Calls;
 import dev.hawser.client.transaction.TransactionIds;

@@ -25,7 +25,8 @@ class BusyProcessTest extends ClientStory {
         for (ToGateway.Submit submit : gateway.takeAll(ToGateway.Submit.class).subList(0, 1 + laterCommits)) {
             Attempt attempt = submit.attempt();
             frames.add(new ToProcess.Committed(attempt.id(), attempt.number(), ++time));
-            frames.add(entry(YARD, time, attempt.id(), (Change) attempt.parts().get(0).writes().get(0)));
+            frames.add(entry(YARD, time, attempt.id(), (Change)
+                    attempt.parts().get(0).writes().get(0)));
             frames.add(end(time));
         }
 

@@ -14,7 +14,6 @@ public final class Inbox {
     /** Lets sockets, timers and the loop's other clients have their turn, and the servers begin on what has been sent. */
     private static final int TASKS_PER_PASS = 128;
 
-
     private final Loop loop;
     private final Runnable afterTasks;
     private final Runnable drain = this::drain;

@@ -1,25 +1,12 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.AbortReason;
-import dev.hawser.Outcome;
-import dev.hawser.Outcome.Visibility;
 import dev.hawser.RefusalReason;
-import dev.hawser.TransactionId;
-import dev.hawser.TransactionOptions;
-import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.safety.Attempts;
-import dev.hawser.client.transaction.Admission.Load;
 import dev.hawser.client.view.ShareHandle;
-import dev.hawser.client.view.View;
-import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,5 +103,4 @@ final class Deletion {
                                 "A share that it used has been deleted, and it had no time to run again.")
                         : call.diagnosis.denied(Denial.Reason.SHARE_DELETED, call.submission(), target));
     }
-
 }

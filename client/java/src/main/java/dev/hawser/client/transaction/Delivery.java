@@ -34,6 +34,7 @@ final class Delivery {
 
     /** When the attempt was sent, and the time that its size explains. */
     private long uploadedAtMicros;
+
     private long resendAtMicros;
 
     /** The last probe before the latest copy, or -1 once that copy has been answered. */
@@ -191,8 +192,7 @@ final class Delivery {
 
     /** Returns how long the attempt has been on its way, less what its size explains. */
     long delayMicros(long nowMicros) {
-        return Math.max(
-                0, nowMicros - uploadedAtMicros);
+        return Math.max(0, nowMicros - uploadedAtMicros);
     }
 
     @SuppressWarnings("NullAway") // The value is of the body's type, which may include null.

@@ -1,6 +1,5 @@
 package dev.hawser.client.transaction;
 
-import java.util.function.LongConsumer;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.runtime.WaitForecast;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

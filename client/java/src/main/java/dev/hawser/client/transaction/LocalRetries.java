@@ -1,7 +1,6 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.ClientTuning;
-import dev.hawser.kernel.commit.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**

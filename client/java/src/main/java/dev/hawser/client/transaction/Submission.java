@@ -1,6 +1,5 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.commit.Claim;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.values.CollectionKey;
@@ -9,6 +8,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
@@ -100,7 +100,8 @@ final class Submission {
                     "It has %,d reads and writes, with two for each share, and the limit is %,d. Split the work into several transactions."
                             .formatted(items, Attempt.MAX_ITEMS));
         }
-        var out = new ByteWriter(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
+        var out = new ByteWriter(
+                HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
         new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
@@ -123,7 +124,9 @@ final class Submission {
     /** Tells whether a turn for it would claim the key. */
     boolean uses(ShareKey target) {
         if (!usesOnlySingleKeys) {
-            return Claim.of(attempt).stream().anyMatch(claim -> claim.share() == target.share.id() && claim.span().contains(target.key));
+            return Claim.of(attempt).stream()
+                    .anyMatch(claim ->
+                            claim.share() == target.share.id() && claim.span().contains(target.key));
         }
         for (long hash : lineHashes) {
             if (hash == target.hash) {
