@@ -83,7 +83,8 @@ public final class Rooms {
                 }
             }
             if (!room.staysBelow(PLANNED_PERCENT, moreBytes + heldTwiceBytes)) {
-                long neededBytes = (room.dataBytes() + moreBytes + heldTwiceBytes) / PLANNED_PERCENT * 100;
+                // The advice has some slack, as a heap is a little smaller than the setting, and data grows.
+                long neededBytes = (room.dataBytes() + moreBytes + heldTwiceBytes) / Heap.WARN_PERCENT * 100;
                 return "server %d has no room for the data of all groups. Restart it with a 'memory' of over %dm, or delete data"
                         .formatted(store, (neededBytes >> 20) + 1);
             }
