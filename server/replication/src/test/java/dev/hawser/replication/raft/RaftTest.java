@@ -120,6 +120,48 @@ class RaftTest {
     }
 
     @Test
+    void aLeaderCountsJustThePartOfItsLogThatIsSynced() {
+        var cluster = Cluster.of(3);
+        Node leader = cluster.node(1);
+        int before = cluster.committed();
+        cluster.network().isolate(3);
+        List<Network.Packet> acks = cluster.network().watch();
+
+        // The leader's disk stops after the first command, before the follower has answered for that.
+        cluster.node(2).walLoop().pauseFor(Micros.ofMillis(10));
+        leader.propose(0, 20);
+        cluster.runMillis(5);
+        leader.walLoop().pauseFor(Micros.ofMillis(50));
+        leader.propose(0, 20);
+        cluster.runMillis(30);
+
+        assertThat(acks)
+                .anyMatch(packet -> packet.message() instanceof Message.Ack ack
+                        && ack.index() == leader.replica().last().index());
+        assertThat(cluster.committed()).isEqualTo(before + 1);
+        cluster.runMillis(30);
+        assertThat(cluster.committed()).isEqualTo(before + 2);
+    }
+
+    @Test
+    void aLeaderWhoseLogIsNeverAllSyncedNeedsNoMoreFollowersThanAMajority() {
+        var cluster = Cluster.of(3);
+        Node leader = cluster.node(1);
+        int before = cluster.committed();
+        cluster.network().isolate(3);
+
+        // The leader hears of its first fsync only when its log has grown again.
+        leader.loop().pauseFor(Micros.ofMillis(10));
+        leader.propose(0, 20);
+        cluster.runMillis(5);
+        leader.walLoop().pauseFor(Micros.ofMillis(50));
+        leader.propose(0, 20);
+        cluster.runMillis(30);
+
+        assertThat(cluster.committed()).isEqualTo(before + 1);
+    }
+
+    @Test
     void smallAppendsGoEightAtATimeAndLargeOnesTwo() {
         assertThat(appendsSentWithoutAnswer(20)).isEqualTo(8);
         assertThat(appendsSentWithoutAnswer(4 * ReplicationSettings.tiny().entryBytes()))
