@@ -109,6 +109,14 @@ public sealed interface ToLane extends Message {
         }
     }
 
+    /** The turn waits only for attempts that are on their way into the log. It is only a hint, and is not repeated. */
+    record TurnIsNear(TxId id) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(60));
+        }
+    }
+
     /** Answers {@code Judge}. The group holds both bookmarks, as it stops if it lacks one. */
     record Judged(long session, Bookmark asked, Bookmark fed) implements ToLane {
         @Override
@@ -187,6 +195,7 @@ public sealed interface ToLane extends Message {
                         in.readInt());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
+            case 60 -> new TurnIsNear(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt());

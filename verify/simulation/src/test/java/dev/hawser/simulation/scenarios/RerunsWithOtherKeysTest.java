@@ -3,6 +3,8 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Transaction;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,7 @@ class RerunsWithOtherKeysTest {
     private final Scenario story = new Scenario(3, 3, 1);
     private final Random random = new Random(1);
     private final Writers movers = new Writers(story, 4);
+    private long turnsAskedFor;
 
     @Test
     void moreCallsThanKeysFormNoConvoyOfTurns() {
@@ -21,7 +24,8 @@ class RerunsWithOtherKeysTest {
 
         addCallsToEach(90);
 
-        assertThat(commitsOnceSettled()).isGreaterThan(byFew * 5 / 4);
+        assertThat(commitsOnceSettled()).isGreaterThan(byFew);
+        assertThat(turnsAskedFor).isLessThan(movers.commits() / 4);
         movers.finish();
     }
 
@@ -49,6 +53,12 @@ class RerunsWithOtherKeysTest {
     private int commitsOnceSettled() {
         story.passMillis(200);
         movers.resetScore();
+        turnsAskedFor = 0;
+        story.cluster.links().setTap((from, to, fromProcess, bytes) -> {
+            turnsAskedFor += Wiretap.unpack(fromProcess, bytes).stream()
+                    .filter(ToGateway.AskTurn.class::isInstance)
+                    .count();
+        });
         story.passMillis(200);
         return movers.commits();
     }

@@ -347,6 +347,13 @@ public final class FrameStream {
         }
     }
 
+    /** Sends a frame that reaches as far as the hub has all the shares. */
+    public void hurryAllThatIsClosed() {
+        if (open.size() > 0) {
+            hurry(open.closed());
+        }
+    }
+
     /** See {@link dev.hawser.server.gateway.lane.Caller#afterFrame}. */
     public Timer afterFrame(long time, Runnable task) {
         cadence.onTurn();

@@ -42,5 +42,8 @@ public interface Caller {
     /** Passes on that the session's turn is next in line, if the process has a use for that. */
     void onTurnIsNext();
 
+    /** Sends all that the process lacks while the last holder's attempt is replicated, so that the grant need carry little more than that. */
+    void onTurnIsNear();
+
     boolean isClosed();
 }

@@ -203,6 +203,8 @@ public final class Lane {
             services.turns().onHotKey(hot.id(), hint, server == courier.self());
         } else if (message instanceof ToLane.TurnIsNext next) {
             services.turns().take(next);
+        } else if (message instanceof ToLane.TurnIsNear near) {
+            services.turns().take(near);
         } else if (message instanceof ToLane.TurnPutOff putOff) {
             services.turns().take(putOff);
         } else if (message instanceof ToLane.TurnOver over) {

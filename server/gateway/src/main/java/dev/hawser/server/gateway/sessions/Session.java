@@ -399,6 +399,11 @@ final class Session implements Caller {
     }
 
     @Override
+    public void onTurnIsNear() {
+        frames.hurryAllThatIsClosed();
+    }
+
+    @Override
     public boolean isClosed() {
         return closed;
     }

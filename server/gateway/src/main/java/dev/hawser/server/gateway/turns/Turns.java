@@ -211,6 +211,13 @@ public final class Turns {
         }
     }
 
+    public void take(ToLane.TurnIsNear near) {
+        Turn turn = turns.get(near.id());
+        if (turn != null) {
+            turn.taker.caller.onTurnIsNear();
+        }
+    }
+
     public void take(TurnTaker taker, ToGateway.Waited waited) {
         Turn turn = turns.get(waited.id());
         if (turn != null && turn.taker == taker) {

@@ -19,6 +19,7 @@ import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Moves;
 import dev.hawser.server.store.safety.Validator;
 import dev.hawser.server.store.safety.Voter;
+import dev.hawser.server.store.turns.Admitted;
 import dev.hawser.server.store.turns.HotKeys;
 import dev.hawser.server.store.turns.HotObjects;
 import dev.hawser.server.store.turns.Turns;
@@ -267,26 +268,32 @@ final class AttemptScheduler {
         }
         Command.Validate command = voter.validation(
                 request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
-        boolean hot = false;
+        request.isHot = false;
         if (turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
-            hot = hotKeys.areWrittenBy(request.attempt, context.nowMicros());
-            // Its place in the log now protects the attempt as the turn did.
-            turns.leave(request.id.id(), request.turnRequest);
+            request.isHot = hotKeys.areWrittenBy(request.attempt, context.nowMicros());
+            turns.spend(request.id.id(), request.turnRequest);
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.orderAfter(request.after, command);
         Haste haste = request.hasTurn() ? Haste.NEXT : Haste.PACED;
-        batcher.log(command, hot ? Haste.OVERTAKE : haste, vote -> onApplied(request, vote));
+        Admitted.Entry admitted = turns.onAdmitted(command);
+        batcher.log(command, request.isHot ? Haste.OVERTAKE : haste, vote -> onApplied(request, admitted, vote));
     }
 
     private boolean waitsForMove(Request request) {
         return departures.holdsBack(request.attempt, context.nowMicros() - request.waitingSinceMicros);
     }
 
-    private void onApplied(Request request, @Nullable Vote vote) {
+    private void onApplied(Request request, Admitted.Entry admitted, @Nullable Vote vote) {
+        turns.onApplied(admitted);
+        if (request.isHot && vote != null && waiting.isEmpty()) {
+            // A whole queue waits for the next grant, and only one process for this vote. An attempt that waits may be
+            // older, though.
+            turns.grantReady();
+        }
         if (vote == null) {
             context.trace().enter(request.id.id(), Trace.Stage.LEADER_ADMISSION);
             waiting.add(request);
@@ -371,6 +378,9 @@ final class AttemptScheduler {
 
         /** Whether it had its vote already. That may have been lost at a follower, so this one goes directly. */
         boolean isRepeat;
+
+        /** Whether it writes a hot key. */
+        boolean isHot;
 
         /** The other groups' votes, if this one votes last. */
         @Nullable

@@ -4,21 +4,15 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.store.claims.ClaimTable;
-import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.Obstacle;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where attempts and turns would make each other lose. */
 final class Threats {
     private final Queues queues;
-    private final Supplier<Iterable<Command.Validate>> admittedAttempts;
 
-    Threats(Queues queues, Supplier<Iterable<Command.Validate>> admittedAttempts) {
+    Threats(Queues queues) {
         this.queues = queues;
-        this.admittedAttempts = admittedAttempts;
     }
 
     /** Returns the older turn that the attempt must give way to, or null. */
@@ -65,26 +59,6 @@ final class Threats {
         return null;
     }
 
-    /** Finds the tickets at the front that an attempt on its way into the log could spoil. */
-    Set<Seniority> threatenedAtFront() {
-        Set<Seniority> threatened = new HashSet<>();
-        for (Command.Validate admitted : admittedAttempts.get()) {
-            if (!queues.frontClaims.mayMeet(admitted.attempt())) {
-                continue;
-            }
-            boolean leavesMarks = admitted.leavesMarks();
-            SearchRations.Search search = searchFor(admitted.attempt());
-            for (Claim claim : search.toLookUp(Claim.of(admitted.attempt()), queues.frontClaims)) {
-                queues.frontClaims.forEachOverlapping(claim, search, held -> {
-                    if (spoils(claim, leavesMarks, held.claim())) {
-                        threatened.add(held.holder());
-                    }
-                });
-            }
-        }
-        return threatened;
-    }
-
     /** Turns are only advice, so an attempt that would take too long to compare with them is taken to spoil none. */
     private SearchRations.Search searchFor(Attempt attempt) {
         return queues.rations.begin(attempt.id().owner());
@@ -94,7 +68,7 @@ final class Threats {
      * Tells whether an attempt's claim could make a turn's holder lose. Without marks, only a write of what the holder
      * reads can. Holding off more would turn writers that never conflict into losers, who would then hold off the next.
      */
-    private static boolean spoils(Claim attempt, boolean leavesMarks, Claim turn) {
+    static boolean spoils(Claim attempt, boolean leavesMarks, Claim turn) {
         if (leavesMarks) {
             return attempt.mode().conflictsWith(turn.mode());
         }

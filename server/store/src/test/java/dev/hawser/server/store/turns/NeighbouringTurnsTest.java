@@ -11,7 +11,6 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.StoreSettings;
-import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,11 +47,6 @@ class NeighbouringTurnsTest {
         @Override
         public long nowMicros() {
             return now;
-        }
-
-        @Override
-        public Iterable<Command.Validate> admitted() {
-            return List.of();
         }
 
         @Override

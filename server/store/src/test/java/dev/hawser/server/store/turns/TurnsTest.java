@@ -30,18 +30,12 @@ class TurnsTest {
 
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
-    private final List<Command.Validate> admitted = new ArrayList<>();
     private final List<TxId> next = new ArrayList<>();
     private long now;
     private final Turns.Host host = new Turns.Host() {
         @Override
         public long nowMicros() {
             return now;
-        }
-
-        @Override
-        public Iterable<Command.Validate> admitted() {
-            return admitted;
         }
 
         @Override
@@ -66,11 +60,11 @@ class TurnsTest {
         queue(second);
 
         turns.leave(first.id(), 1);
-        admitted.add(new Command.Validate(List.of(1), first, true));
+        Admitted.Entry admitted = turns.onAdmitted(new Command.Validate(List.of(1), first, true));
         turns.grantReady();
         assertThat(granted).containsExactly(first.id());
 
-        admitted.clear();
+        turns.onApplied(admitted);
         turns.grantReady();
         assertThat(granted).containsExactly(first.id(), second.id());
     }
