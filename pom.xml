@@ -34,6 +34,7 @@
     <module>client/bom</module>
     <module>examples/spring-service</module>
     <module>examples/spring-service/boot-3.5</module>
+    <module>examples/postgres-mirror</module>
     <module>verify/checker</module>
     <module>verify/simulation</module>
     <module>verify/model</module>

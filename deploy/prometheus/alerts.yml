@@ -134,6 +134,23 @@ groups:
           summary: "A client of {{ $labels.instance }} is over 10 s behind"
           description: "Only its own view suffers. hawser status names it."
 
+      - alert: HawserConsumerFallsBehind
+        expr: min by (job, consumer) (hawser_consumer_retention_used_ratio{job=~"hawser.*"}) >= 0.5
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} is behind by over half of the history that is kept"
+          description: "It misses commits once that is used up. Start it, raise history.size and history.seconds, or remove it."
+
+      - alert: HawserHistoryShortened
+        expr: hawser_history_shortened{job=~"hawser.*"} == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} keeps less history than it is set to"
+          description: "Its disk is nearly full, too slow or failing. Commits go on. hawser status says which."
+
       - alert: HawserManyRefusals
         expr: rate(hawser_gateway_access_total{job=~"hawser.*", kind=~"refused_login|forbidden_request"}[5m]) > 1
         for: 10m

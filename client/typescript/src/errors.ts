@@ -6,6 +6,21 @@ export class HawserError extends Error {
   override name = 'HawserError';
 }
 
+/** The commits after a feed's position are gone, so it cannot go on without a gap. To seek to the oldest position is to accept that. */
+export class NotRetainedError extends HawserError {
+  override name = 'NotRetainedError';
+
+  constructor(
+    consumer: string,
+    readonly oldestPosition: string,
+  ) {
+    super(
+      `The consumer '${consumer}' is behind the oldest history that the cluster retains, and would miss commits. ` +
+        `Copy the shares afresh, or accept the gap and go on after position ${oldestPosition}.`,
+    );
+  }
+}
+
 /** The transaction was not applied, and never will be. */
 export class AbortedError extends HawserError {
   override name = 'AbortedError';

@@ -11,6 +11,7 @@ import {
   OutcomeUnknownError,
   RefusedError,
 } from './errors.js';
+import { consumersIn, Feed, type FeedConsumer, type FeedOptions } from './feed.js';
 import { Handle } from './handle.js';
 import { requireWellFormed } from './kernel/keys.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
@@ -168,6 +169,39 @@ export class Hawser extends Handle {
     requireSendable([name]);
     const { share, group, leader } = await this.#engine.requests.ask({ kind: 'locate', name }, this.#deadlineMs);
     return { id: share, group, leader };
+  }
+
+  /**
+   * Opens the feed of a named consumer, at the position that it last acknowledged. No share need be open.
+   *
+   * @param pattern a share's name, in which each `*` stands for any run of characters. It also matches shares that are created later, so
+   * one of the token's grants must cover all of it. A consumer keeps its pattern for life
+   */
+  async feed(consumer: string, pattern: string, { start = 'oldest' }: FeedOptions = {}): Promise<Feed> {
+    requireSendable([consumer, pattern]);
+    if (start !== 'oldest' && start !== 'now')
+      throw new TypeError(`A feed starts at 'oldest' or 'now', not at '${start}'.`);
+    const { requests } = this.#engine;
+    const opened = await requests.ask(
+      { kind: 'openFeed', consumer, pattern, fromNow: start === 'now' },
+      this.#deadlineMs,
+    );
+    return new Feed(requests, this.#deadlineMs, opened);
+  }
+
+  /** Lists this identity's consumers, or for an admin all, by name. */
+  async consumers(): Promise<FeedConsumer[]> {
+    return consumersIn(await this.#engine.requests.ask({ kind: 'listConsumers' }, this.#deadlineMs));
+  }
+
+  /** Has the cluster forget a consumer and its position, and tells whether this identity could see one of that name. */
+  async removeConsumer(consumer: string): Promise<boolean> {
+    const { requests } = this.#engine;
+    const { consumers } = await requests.ask({ kind: 'listConsumers' }, this.#deadlineMs);
+    // The request names the serial number, since it may be repeated after another consumer has taken the name.
+    const serial = consumers.find(({ name }) => name === consumer)?.serial;
+    if (serial !== undefined) await requests.ask({ kind: 'removeConsumer', consumer, serial }, this.#deadlineMs);
+    return serial !== undefined;
   }
 
   /** Returns the newest copy of all open shares. It is always consistent, and its age says how stale it may be. Inside a body it throws. */

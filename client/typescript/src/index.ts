@@ -17,12 +17,15 @@ export {
   KeyOccupiedError,
   MappingError,
   NoSuchShareError,
+  NotRetainedError,
   OutcomeUnknownError,
   RefusedError,
   ShareDeletedError,
   ShareNotOpenError,
   ShareUnavailableError,
 } from './errors.js';
+export type { FeedChange, FeedCommit } from './feed-commit.js';
+export type { Feed, FeedBatch, FeedConsumer, FeedOptions } from './feed.js';
 export { type ConnectOptions, Hawser, type ShareLocation } from './hawser.js';
 export type {
   Aborted,

@@ -5,6 +5,7 @@ import { get } from '../src/kernel/tree.js';
 import { MAX_I64, MIN_I64 } from '../src/kernel/writer.js';
 import { Views } from '../src/view/views.js';
 import { fingerprintOf, type Part } from '../src/wire/attempt.js';
+import { endOfTime, LAST_PART } from '../src/wire/history.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { decodePacket, type Incoming, type Problem, type ToProcess } from '../src/wire/to-process.js';
 
@@ -52,6 +53,8 @@ const parts: Part[] = [
   },
 ];
 
+const POSITION = { commit: '00000000000000010000000000000002fffffffffffffffd0000000000000004', part: 300 };
+
 const toGateway: ToGateway[] = [
   { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300] },
   { kind: 'hello', cluster: -42n, token: 'token', view: time, shares: [7, 300], bookmarks },
@@ -66,6 +69,17 @@ const toGateway: ToGateway[] = [
   { kind: 'delete', request: 9, share: 300 },
   { kind: 'confirm', ticket: Uint8Array.of(1, 2), order: { kind: 'delete', request: 9, share: 0, absentName: 'a' } },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
+  { kind: 'openFeed', request: 2, consumer: 'billing', pattern: 'yard/*', fromNow: true },
+  { kind: 'readFeed', request: 2, pattern: 'yard/*', after: POSITION, maxBytes: 300 },
+  {
+    kind: 'keepPosition',
+    request: 2,
+    consumer: 'billing',
+    serial: 300,
+    position: { commit: endOfTime(300), part: LAST_PART },
+  },
+  { kind: 'listConsumers', request: 2 },
+  { kind: 'removeConsumer', request: 2, consumer: 'billing', serial: 300 },
   {
     kind: 'submit',
     attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
@@ -176,6 +190,15 @@ const toProcess: ToProcess[] = [
   { kind: 'ticket', request: 9, ticket: Uint8Array.of(1, 2) },
   { kind: 'deleted', shares: [7, 300] },
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
+  {
+    kind: 'consumers',
+    request: 2,
+    cluster: -2n,
+    time: 300,
+    consumers: [{ name: 'billing', serial: 300, pattern: 'yard/*', owner: 5n, identity: 'ann', position: POSITION }],
+  },
+  { kind: 'feedPage', request: 2, through: POSITION, names: new Map([[7, 'yard/A']]), records: expect.any(Uint8Array) },
+  { kind: 'notRetained', request: 2, wholeAfter: 300 },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
   { kind: 'fragment', data: expect.any(Uint8Array) },
   { kind: 'progress', keysLeft: 300, point: points[0]! },

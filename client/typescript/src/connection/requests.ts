@@ -11,6 +11,11 @@ interface Replies {
   reopen: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
   locate: Incoming<'located'>;
+  openFeed: Incoming<'consumers'>;
+  readFeed: Incoming<'feedPage'> | Incoming<'notRetained'>;
+  keepPosition: Incoming<'consumers'>;
+  listConsumers: Incoming<'consumers'>;
+  removeConsumer: Incoming<'consumers'>;
   keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;

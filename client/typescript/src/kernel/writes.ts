@@ -51,14 +51,19 @@ export function readChange(input: Reader): Change {
 }
 
 export function applyChange(tree: Tree, change: Change): Tree {
+  if (change.kind === 'delete') return remove(tree, change.key);
+  return put(tree, change.key, change.kind === 'put' ? change.object : objectAfter(change, get(tree, change.key))!);
+}
+
+export function objectAfter(change: Change, before: Uint8Array | undefined): Uint8Array | undefined {
   switch (change.kind) {
     case 'put':
-      return put(tree, change.key, change.object);
+      return change.object;
     case 'delete':
-      return remove(tree, change.key);
+      return undefined;
     case 'patch':
-      return put(tree, change.key, patched(get(tree, change.key), change.object));
+      return patched(before, change.object);
     case 'add':
-      return put(tree, change.key, counterHolding(countIn(get(tree, change.key)) + change.delta));
+      return counterHolding(countIn(before) + change.delta);
   }
 }

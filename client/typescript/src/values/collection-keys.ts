@@ -78,11 +78,17 @@ export function toSafeNumber(value: bigint): number {
   return number;
 }
 
+/** Splits a stored key into its collection's name and kind, and the rest. */
+export function splitKey(key: Key): { name: string; kind: number; rest: Key } | undefined {
+  const at = key.search(/[\0-\x1f]/);
+  return at < 0 ? undefined : { name: textOfKey(key.slice(0, at)), kind: key.charCodeAt(at), rest: key.slice(at + 1) };
+}
+
 /** Names a stored key for people, as `collection/key`. */
 export function describeKey(key: Key): string {
-  const at = key.search(/[\0-\x1f]/);
-  if (at < 0) return textOfKey(key);
-  const [name, kind, rest] = [textOfKey(key.slice(0, at)), key.charCodeAt(at), key.slice(at + 1)];
+  const parts = splitKey(key);
+  if (!parts) return textOfKey(key);
+  const { name, kind, rest } = parts;
   if (kind === Kind.list && rest.startsWith(ListPart.values)) return `${name}/${textOfKey(rest.slice(1))}`;
   const type = keyTypeOf(kind);
   if (!type || rest === '') return name;

@@ -13,7 +13,7 @@ export interface IdParts {
 /** The owner is below 2^63, and has 8 digits if those suffice, so that an id has only one text. The birth is below 2^53. */
 const FORM = /^([0-9a-f]{8}|(?!0{8})[0-7][0-9a-f]{15})-([0-9a-f]{16})-(00[01][0-9a-f]{13})$/;
 
-const hex = (value: number | bigint, digits: number) => value.toString(16).padStart(digits, '0');
+export const hex = (value: number | bigint, digits: number) => value.toString(16).padStart(digits, '0');
 
 export function formatId({ owner, origin, birth }: IdParts): TransactionId {
   return `${hex(owner, owner >> 32n === 0n ? 8 : 16)}-${hex(BigInt.asUintN(64, origin), 16)}-${hex(birth, 16)}`;

@@ -1,6 +1,7 @@
 import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Births, type Claim, writeAttempt, writeClaim, writeDelivered } from './attempt.js';
 import { type Bookmark, writeBookmark } from './bookmark.js';
+import { type HistoryPosition, writePosition } from './history.js';
 import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
@@ -12,6 +13,11 @@ export type Question =
   | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'locate'; name: string }
+  | { kind: 'openFeed'; consumer: string; pattern: string; fromNow: boolean }
+  | { kind: 'readFeed'; pattern: string; after: HistoryPosition; maxBytes: number }
+  | { kind: 'keepPosition'; consumer: string; serial: number; position: HistoryPosition }
+  | { kind: 'listConsumers' }
+  | { kind: 'removeConsumer'; consumer: string; serial: number }
   | { kind: 'keep'; names: readonly string[] }
   | { kind: 'delete'; share: number; absentName?: string }
   | { kind: 'resolve'; id: TransactionId; attempt?: { number: number; fingerprint: Uint8Array } }
@@ -94,6 +100,26 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(28).list(message.shares, (to, share) => to.varint(share));
     case 'listShares':
       return out.byte(4).varint(message.request).string(message.prefix);
+    case 'openFeed':
+      return out
+        .byte(80)
+        .varint(message.request)
+        .string(message.consumer)
+        .string(message.pattern)
+        .bool(message.fromNow);
+    case 'readFeed':
+      return writePosition(out.byte(81).varint(message.request).string(message.pattern), message.after).varint(
+        message.maxBytes,
+      );
+    case 'keepPosition':
+      return writePosition(
+        out.byte(82).varint(message.request).string(message.consumer).varint(message.serial),
+        message.position,
+      );
+    case 'listConsumers':
+      return out.byte(83).varint(message.request);
+    case 'removeConsumer':
+      return out.byte(84).varint(message.request).string(message.consumer).varint(message.serial);
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':

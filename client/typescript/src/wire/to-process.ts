@@ -1,6 +1,7 @@
 import type { Key } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { type Bookmark, readBookmark } from './bookmark.js';
+import { type ConsumerEntry, type HistoryPosition, readConsumer, readPosition } from './history.js';
 import { readId, type TransactionId } from './id.js';
 import { readResumePoint, type ResumePoint } from './resume-point.js';
 
@@ -60,6 +61,9 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
+  | { kind: 'consumers'; request: number; cluster: bigint; time: number; consumers: ConsumerEntry[] }
+  | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
+  | { kind: 'notRetained'; request: number; wholeAfter: number }
   | { kind: 'ticket'; request: number; ticket: Uint8Array }
   | { kind: 'deleted'; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
@@ -125,6 +129,24 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'failed', request: input.varint(), problem: readProblem(input) };
     case 4:
       return { kind: 'opened', request: input.varint(), shares: input.list(readInt), generations: input.list(readInt) };
+    case 80:
+      return {
+        kind: 'consumers',
+        request: input.varint(),
+        cluster: input.i64(),
+        time: input.varint(),
+        consumers: input.list(readConsumer),
+      };
+    case 81:
+      return {
+        kind: 'feedPage',
+        request: input.varint(),
+        through: readPosition(input),
+        names: new Map(input.list(() => [input.varint(), input.string()] as const)),
+        records: input.bytes(),
+      };
+    case 82:
+      return { kind: 'notRetained', request: input.varint(), wholeAfter: input.varint() };
     case 31:
       return {
         kind: 'located',

@@ -2,6 +2,7 @@ package dev.hawser.cli;
 
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
+import dev.hawser.cli.admin.ConsumersCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
@@ -12,6 +13,7 @@ import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
 import dev.hawser.cli.backup.RestoreCommand;
+import dev.hawser.cli.data.ChangesCommand;
 import dev.hawser.cli.data.DeleteCommand;
 import dev.hawser.cli.data.GetCommand;
 import dev.hawser.cli.data.ResolveCommand;
@@ -58,6 +60,8 @@ import picocli.CommandLine.ScopeType;
             RecoverCommand.class,
             GetCommand.class,
             WatchCommand.class,
+            ChangesCommand.class,
+            ConsumersCommand.class,
             ResolveCommand.class,
             DeleteCommand.class,
         })

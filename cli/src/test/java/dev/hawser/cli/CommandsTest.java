@@ -74,6 +74,16 @@ class CommandsTest {
                     .contains("yard/A\tslots\tA-2", "crate")
                     .doesNotContain("A-1");
 
+            assertThat(run("changes", "-c", addresses, "--consumer", "billing", "--until-now", "yard/*")
+                            .out()
+                            .lines()
+                            .findFirst()
+                            .orElseThrow())
+                    .contains(
+                            id.toString(), "\"key\":\"A-1\",\"before\":null,\"after\":{\"holds\":\"box\",\"tier\":1}");
+            hawser.run(tx -> slots.put(tx, "A-3", new Slot("drum", 2)));
+            assertThat(run("consumers", "-c", addresses).out()).containsPattern("billing +yard/\\* +anonymous");
+
             hawser.create("call/7");
             assertThat(run("status", "-c", addresses, "--shares", "call/").out())
                     .containsPattern("call/7 +[1-9] +[1-3]\n")
@@ -107,6 +117,12 @@ class CommandsTest {
                 .contains("holds a cluster already");
 
         run("cluster", "up", "--folder", folder);
+        assertThat(run("changes", "-c", addresses, "--consumer", "billing", "--until-now", "yard/*")
+                        .out())
+                .hasLineCount(1)
+                .contains("drum");
+        assertThat(run("consumers", "-c", addresses, "--remove", "billing").out())
+                .isEqualTo("Removed 'billing'.\n");
         assertThat(run("get", "-c", addresses, "yard/A", "slots", "A-1").out())
                 .startsWith("{")
                 .contains("\"box\"");

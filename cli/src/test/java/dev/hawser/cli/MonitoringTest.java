@@ -70,7 +70,12 @@ class MonitoringTest {
 
     @Test
     void theDashboardAndTheAlertsNameOnlyMetricsThatExist(@TempDir Path folder) throws Exception {
-        try (var cluster = LocalCluster.start(folder, ClusterPlan.servers(1).secured())) {
+        try (var cluster = LocalCluster.start(folder, ClusterPlan.servers(1).secured());
+                Hawser hawser = connect(cluster)) {
+            hawser.feed("billing", "yard/*");
+            while (!metrics(cluster).contains("consumer=\"billing\"")) {
+                Thread.sleep(100);
+            }
             List<String> series = metrics(cluster).lines().toList();
             List<String> queries = new ArrayList<>(
                     new ObjectMapper().readTree(DASHBOARD.toFile()).findValuesAsText("expr"));
@@ -87,6 +92,14 @@ class MonitoringTest {
                 }
             }
         }
+    }
+
+    private static Hawser connect(LocalCluster cluster) {
+        TrialSecurity security = cluster.folder().security().orElseThrow();
+        return Hawser.builder(cluster.addresses())
+                .trust(security.authority())
+                .token(() -> security.token("billing", Duration.ofHours(1), "read:yard/*"))
+                .connect();
     }
 
     /** Prometheus itself adds the metric "up", and the labels "job" and "instance". */

@@ -111,6 +111,26 @@ public interface Hawser extends AutoCloseable {
     ShareLocation locate(String name);
 
     /**
+     * Opens the feed of a named consumer, at the position that it last acknowledged. A new consumer starts at the oldest commit that is
+     * retained. No share need be open. Blocks.
+     *
+     * @param pattern a share's name, in which each {@code *} stands for any run of characters. It also matches shares that are created
+     *     later, so one of the token's grants must cover all of it. A consumer keeps its pattern for life
+     */
+    default Feed feed(String consumer, String pattern) {
+        return feed(consumer, pattern, Feed.Start.OLDEST);
+    }
+
+    /** Does the same, and says where the consumer starts if it is new. */
+    Feed feed(String consumer, String pattern, Feed.Start start);
+
+    /** Lists this identity's consumers, or for an admin all, by name. Blocks. */
+    List<FeedConsumer> consumers();
+
+    /** Has the cluster forget a consumer and its position, and tells whether this identity could see one of that name. Blocks. */
+    boolean removeConsumer(String name);
+
+    /**
      * Runs a transaction, and returns its body's value once the commit is durable and in this process's view.
      *
      * <p>The body runs on the calling thread, against one snapshot. After a conflict it <b>runs again</b> on a fresher

@@ -5,6 +5,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.admin.HistoryStatus;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.gateway.GatewayReport;
@@ -39,7 +40,8 @@ final class StatusText {
                 + inDoubt(status)
                 + hottest(status)
                 + slowHolders(status)
-                + slowest(status);
+                + slowest(status)
+                + history(status.history());
     }
 
     /** Says what the cluster is busy with, or waiting for. */
@@ -197,6 +199,21 @@ final class StatusText {
             }
         }
         return table;
+    }
+
+    private static String history(HistoryStatus history) {
+        var stores = new Table("HISTORY ON SERVER", "SIZE", "WHOLE FOR", "");
+        history.stores()
+                .forEach(store -> stores.add(
+                        store.server(),
+                        (store.bytes() >> 20) + " MB",
+                        seconds(store.wholeMicros()),
+                        store.fetching() ? "fetching more" : ""));
+        var consumers = new Table("CONSUMER", "PATTERN", "BEHIND BY", "OF THE RETENTION");
+        history.consumers()
+                .forEach(lag -> consumers.add(
+                        lag.name(), lag.pattern(), seconds(lag.lagMicros()), (int) (100 * lag.retentionUsed()) + "%"));
+        return stores.toString() + consumers;
     }
 
     private static String seconds(long micros) {

@@ -7,6 +7,7 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.admin.HistoryStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.ReadOnlyStatus;
 import dev.hawser.server.directory.Provenance.Phase;
@@ -178,7 +179,8 @@ class LargeSharesTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                new HistoryStatus(List.of(), List.of()));
     }
 
     private static Placed share(String name, long megabytes) {

@@ -51,6 +51,7 @@ class FormatsTest {
                         "server.host.mesh.Greeting",
                         "replication.message.Envelope",
                         "server.peers.ToGroup",
+                        "server.peers.ToHistory",
                         "server.peers.ToHub",
                         "server.peers.ToLane",
                         "server.peers.ToServer");
@@ -118,6 +119,7 @@ class FormatsTest {
                 .specimensOf(
                         "server.directory.group.Request",
                         "server.store.log.Command",
+                        "server.store.history.Block",
                         "replication.checkpoint.CheckpointHeader")
                 .bytes(List.of(new Batch.Header(2, 40, 3, 300, 200)
                         .write(new ByteWriter())

@@ -63,9 +63,10 @@ final class Specimens {
             return list;
         } else if (type instanceof ParameterizedType generic && generic.getRawType() == NavigableSet.class) {
             return new TreeSet<>(List.of(make(generic.getActualTypeArguments()[0])));
-        } else if (type instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
+        } else if (type instanceof ParameterizedType generic
+                && Map.class.isAssignableFrom((Class<?>) generic.getRawType())) {
             Type[] types = generic.getActualTypeArguments();
-            return Map.of(make(types[0]), make(types[1]));
+            return new TreeMap<>(Map.of(make(types[0]), make(types[1])));
         }
         var kind = (Class<?>) type;
         Object plain = makePlain(kind);

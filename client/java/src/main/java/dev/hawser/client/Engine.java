@@ -208,6 +208,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(names.request(), names);
         } else if (message instanceof ToProcess.Deleted deleted) {
             views.onDeleted(deleted.shares());
+        } else if (message instanceof ToProcess.Consumers consumers) {
+            requests.onReply(consumers.request(), consumers);
+        } else if (message instanceof ToProcess.FeedPage page) {
+            requests.onReply(page.request(), page);
+        } else if (message instanceof ToProcess.NotRetained lost) {
+            requests.onReply(lost.request(), lost);
         } else if (message instanceof ToProcess.Located located) {
             requests.onReply(located.request(), located);
         } else if (message instanceof ToProcess.Ticket ticket) {

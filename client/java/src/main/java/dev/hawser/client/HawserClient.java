@@ -1,6 +1,8 @@
 package dev.hawser.client;
 
 import dev.hawser.ConnectionState;
+import dev.hawser.Feed;
+import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Outcome;
@@ -17,6 +19,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
+import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Dialer;
@@ -41,6 +44,7 @@ public final class HawserClient implements Hawser {
     private static final long WAIT_FOR_TIME_MICROS = 5_000_000;
 
     private final Engine engine;
+    private final Feeds feeds;
     private final Loop loop;
     private final BooleanSupplier mayBlock;
     private final List<OutcomeListener> outcomeListeners;
@@ -56,6 +60,7 @@ public final class HawserClient implements Hawser {
         this.outcomeListeners = outcomeListeners;
         this.mayBlock = mayBlock;
         engine = new Engine(settings, loop, dialer);
+        feeds = new Feeds(loop, engine.questions::ask, this::await);
         engine.inbox.post(engine.connection::start);
     }
 
@@ -160,6 +165,26 @@ public final class HawserClient implements Hawser {
     @Override
     public CompletableFuture<Boolean> deleteAsync(String name, int id) {
         return orderOffLoop(engine.questions.delete(name, id));
+    }
+
+    @Override
+    public Feed feed(String consumer, String pattern, Feed.Start start) {
+        return await(() -> feeds.open(consumer, pattern, start));
+    }
+
+    @Override
+    public List<FeedConsumer> consumers() {
+        return await(feeds::list);
+    }
+
+    @Override
+    public boolean removeConsumer(String name) {
+        return await(() -> feeds.remove(name));
+    }
+
+    /** Returns the means to do these three without blocking. Their futures complete on the loop. */
+    public Feeds feeds() {
+        return feeds;
     }
 
     @Override

@@ -284,7 +284,7 @@ final class Questions {
         return ask(message, replyType, Problems::toException, () -> !call.isDone());
     }
 
-    private <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
+    <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
         return ask(message, replyType, Problems::toException, () -> true);
     }
 

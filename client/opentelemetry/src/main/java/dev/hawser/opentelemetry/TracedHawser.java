@@ -1,6 +1,8 @@
 package dev.hawser.opentelemetry;
 
 import dev.hawser.ConnectionState;
+import dev.hawser.Feed;
+import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
@@ -110,6 +112,21 @@ final class TracedHawser implements Hawser {
     @Override
     public CompletableFuture<Boolean> deleteAsync(String name, int id) {
         return hawser.deleteAsync(name, id);
+    }
+
+    @Override
+    public Feed feed(String consumer, String pattern, Feed.Start start) {
+        return hawser.feed(consumer, pattern, start);
+    }
+
+    @Override
+    public List<FeedConsumer> consumers() {
+        return hawser.consumers();
+    }
+
+    @Override
+    public boolean removeConsumer(String name) {
+        return hawser.removeConsumer(name);
     }
 
     @Override

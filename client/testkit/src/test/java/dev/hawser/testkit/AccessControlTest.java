@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AccessDeniedException;
 import dev.hawser.ConnectionState;
+import dev.hawser.Feed;
+import dev.hawser.FeedCommit;
+import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
+import dev.hawser.SharedCounter;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
@@ -21,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,36 @@ class AccessControlTest {
             assertThatThrownBy(() -> crane.open("no-such-share")).isInstanceOf(AccessDeniedException.class);
             assertThatThrownBy(() -> crane.create("berth/2")).isInstanceOf(AccessDeniedException.class);
             assertThatThrownBy(() -> crane.admin("status", "{}")).isInstanceOf(AccessDeniedException.class);
+        }
+    }
+
+    @Test
+    void aFeedTakesTheRightToReadAllOfItsPatternAndNamesWhoCommitted() throws Exception {
+        try (Hawser crane = crane().connect();
+                Hawser billing = CLUSTER.builder()
+                        .token(() -> SECURITY.token("billing", HOUR, "read:yard/*"))
+                        .connect()) {
+            assertThatThrownBy(() -> billing.feed("all", "*")).isInstanceOf(AccessDeniedException.class);
+            assertThatThrownBy(() -> billing.feed("all", "yard*")).isInstanceOf(AccessDeniedException.class);
+            Feed feed = billing.feed("billing", "yard/*A", Feed.Start.NOW);
+            SharedCounter lifts = crane.open("yard/A").counter("lifts");
+            crane.run(TransactionOptions.labelled("lift"), tx -> lifts.add(tx, 3));
+
+            FeedCommit lift = Stream.generate(feed::next)
+                    .flatMap(batch -> batch.commits().stream())
+                    .filter(commit -> commit.label().equals("lift"))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(lift.identity()).isEqualTo("crane");
+            assertThat(lift.changes().get(0).before(Long.class)).isZero();
+            assertThat(lift.changes().get(0).after(Long.class)).isEqualTo(3);
+
+            assertThatThrownBy(() -> crane.feed("billing", "yard/*A")).isInstanceOf(AccessDeniedException.class);
+            assertThat(crane.consumers()).isEmpty();
+            assertThat(crane.removeConsumer("billing")).isFalse();
+            assertThat(ADMIN.consumers()).extracting(FeedConsumer::identity).containsExactly("billing");
+            assertThat(ADMIN.removeConsumer("billing")).isTrue();
+            assertThatThrownBy(() -> feed.acknowledge(lift.position())).hasMessageContaining("has been removed");
         }
     }
 

@@ -20,6 +20,7 @@ import dev.hawser.server.placement.GroupService;
 import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
+import dev.hawser.server.store.history.HistoryService;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ record GroupServices(
         StoreSettings settings,
         MemoryBudget memory,
         Heap heap,
-        Meters meters)
+        Meters meters,
+        HistoryService history)
         implements GroupService.Factory {
 
     @Override
@@ -41,7 +43,17 @@ record GroupServices(
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths))
                 : new OfStore(new StoreGroup(
-                        group.number(), group.bornAfter(), loop, clock, paths, roster, settings, memory, heap, meters));
+                        group.number(),
+                        group.bornAfter(),
+                        loop,
+                        clock,
+                        paths,
+                        roster,
+                        settings,
+                        memory,
+                        heap,
+                        meters,
+                        history.ofReplica(group.number())));
     }
 
     private record OfDirectory(DirectoryMachine machine) implements GroupService {

@@ -43,6 +43,8 @@ import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.SlowLeaders;
+import dev.hawser.server.store.history.HistoryReport;
+import dev.hawser.server.store.history.HistoryService;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +65,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>{@code control}: heartbeats, the copy of the directory, group 0's replica, placement and operators' commands;
  *   <li>{@code store-N}: the other groups' replicas, with {@code disk-log} and {@code disk-checkpoints} behind them;
+ *   <li>{@code disk-history}: the history's files, and {@code history} its messages;
  *   <li>{@code hub} and {@code lane-N}: the gateway;
  *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
  *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
@@ -74,6 +77,9 @@ public final class Server {
 
     /** The name of the loop for slow work that needs neither the disk nor the network. */
     public static final String CHORES_LOOP = "chores";
+
+    /** A large history takes longer to fetch, and a server is of use without it. The status tells of the rest. */
+    private static final int HISTORY_PATIENCE_TICKS = 150;
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -96,6 +102,7 @@ public final class Server {
     private final List<Loop> lanes;
     private final @Nullable ReplicaHost host;
     private final @Nullable LocalReplicas replicas;
+    private final @Nullable HistoryService history;
     private final @Nullable Gateway gateway;
     private final Shutdown shutdown;
     private final Heap heap;
@@ -107,6 +114,8 @@ public final class Server {
     private volatile boolean diskHangs;
     private volatile boolean ready;
     private volatile String timeProblem = "";
+    private boolean hasFetchedHistory;
+    private int ticksWithoutHistory;
     private Heap.Level heapLevel = Heap.Level.ROOMY;
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
@@ -154,16 +163,17 @@ public final class Server {
             catalog.learn(directory.layout());
         });
 
-        var services = new GroupServices(
-                control,
-                courier,
-                clock,
-                paths,
-                catalog,
-                settings.store(),
-                new MemoryBudget(heap::roomForWork),
-                heap,
-                world.meters());
+        history = self.store()
+                ? new HistoryService(
+                        settings.history(),
+                        heap.roomForUnwrittenCommits(),
+                        world.disk(),
+                        world.loop("disk-history"),
+                        world.loop("history"),
+                        paths,
+                        clock,
+                        catalog)
+                : null;
         host = self.store() ? openLogs(settings, world) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
@@ -172,7 +182,17 @@ public final class Server {
                         control,
                         placer,
                         host,
-                        services,
+                        new GroupServices(
+                                control,
+                                courier,
+                                clock,
+                                paths,
+                                catalog,
+                                settings.store(),
+                                new MemoryBudget(heap::roomForWork),
+                                heap,
+                                world.meters(),
+                                Objects.requireNonNull(history)),
                         world.meters(),
                         replicaLimit,
                         witnesses.seenCommits()::remembers,
@@ -191,7 +211,7 @@ public final class Server {
                         world.loop("hub"),
                         lanes)
                 : null;
-        shutdown = new Shutdown(control, replicas, gateway, this::fallSilent);
+        shutdown = new Shutdown(control, replicas, history, gateway, this::fallSilent);
         copy.onReplaced(this::restartGateway);
         heartbeats.forkedGroups().onClosed(this::restartGateway);
         // A replica may be in the middle of applying the version that has shown the fork.
@@ -318,6 +338,9 @@ public final class Server {
         witnesses.start(this::reconcile);
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
+        if (history != null) {
+            history.start();
+        }
         if (gateway != null) {
             gateway.start();
         }
@@ -344,13 +367,19 @@ public final class Server {
         watchDisk();
         watchHeap();
         timeProblem = findTimeProblem();
-        ready = control.copy().fork() == null
+        boolean serves = control.copy().fork() == null
                 && isDiskWorking()
                 && directory != null
                 && membership.isMember()
                 && timeProblem.isEmpty()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
                 && (gateway == null || gateway.isReady());
+        // Its disk may be new, and the next server's may go once this one is ready. A later hole is no reason to turn
+        // processes away.
+        hasFetchedHistory = hasFetchedHistory
+                || ++ticksWithoutHistory > HISTORY_PATIENCE_TICKS
+                || (serves && (history == null || history.hasAllThatOthersHave()));
+        ready = serves && hasFetchedHistory;
     }
 
     private String findTimeProblem() {
@@ -488,6 +517,7 @@ public final class Server {
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 steps,
+                                history == null ? HistoryReport.NONE : history.report(),
                                 gatewayReport.orElse(null)));
     }
 

@@ -97,6 +97,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public @Nullable Layout layout() {
+        Directory directory = control.copy().latest();
+        return directory == null ? null : directory.layout();
+    }
+
+    @Override
     public int shareCount() {
         return control.copy().shares().count();
     }

@@ -5,6 +5,7 @@ import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
+import dev.hawser.server.store.history.HistorySettings;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ public record ServerSettings(
         Silence silence,
         ReplicationSettings replication,
         StoreSettings store,
+        HistorySettings history,
         GatewaySettings gateway,
         long heapBytes) {
 
@@ -40,32 +42,44 @@ public record ServerSettings(
                 Silence.SHIPPED,
                 ReplicationSettings.defaults(),
                 StoreSettings.DEFAULT,
+                HistorySettings.DEFAULT,
                 GatewaySettings.DEFAULT,
                 Long.MAX_VALUE);
     }
 
     public ServerSettings withLoops(int storeLoops, int lanes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     public ServerSettings withSilence(Silence silence) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     public ServerSettings withReplication(ReplicationSettings replication) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     public ServerSettings withStore(StoreSettings store) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
+    }
+
+    public ServerSettings withHistory(HistorySettings history) {
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     public ServerSettings withGateway(GatewaySettings gateway) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     public ServerSettings withHeap(long heapBytes) {
-        return new ServerSettings(self, seeds, storeLoops, lanes, silence, replication, store, gateway, heapBytes);
+        return new ServerSettings(
+                self, seeds, storeLoops, lanes, silence, replication, store, history, gateway, heapBytes);
     }
 
     /** Checks the timeouts that belong to different parts. Each part's record checks its own. */

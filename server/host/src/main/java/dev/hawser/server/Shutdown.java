@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.LocalReplicas;
+import dev.hawser.server.store.history.HistoryService;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class Shutdown {
 
     private final Control control;
     private final @Nullable LocalReplicas replicas;
+    private final @Nullable HistoryService history;
     private final @Nullable Gateway gateway;
     private final Runnable fallSilent;
     private final CompletableFuture<Void> halted = new CompletableFuture<>();
@@ -23,7 +25,13 @@ final class Shutdown {
     private boolean halting;
 
     /** The task stops the server's timers and its own mailbox. */
-    Shutdown(Control control, @Nullable LocalReplicas replicas, @Nullable Gateway gateway, Runnable fallSilent) {
+    Shutdown(
+            Control control,
+            @Nullable LocalReplicas replicas,
+            @Nullable HistoryService history,
+            @Nullable Gateway gateway,
+            Runnable fallSilent) {
+        this.history = history;
         this.control = control;
         this.replicas = replicas;
         this.gateway = gateway;
@@ -89,6 +97,9 @@ final class Shutdown {
         begun = true;
         fallSilent.run();
         CompletableFuture<Void> logs = replicas == null ? CompletableFuture.completedFuture(null) : replicas.close();
+        if (history != null) {
+            logs = logs.handle((done, failure) -> history).thenCompose(HistoryService::close);
+        }
         // A disk that fails to close has nothing more to lose.
         CompletableFuture.allOf(logs, control.copy().close()).handle((all, failure) -> halted.complete(null));
     }

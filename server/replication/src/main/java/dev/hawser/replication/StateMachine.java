@@ -44,6 +44,11 @@ public interface StateMachine {
     interface Checkpoint {
         /** Returns the next chunk, of about a megabyte, or null at the end. Called on a background loop. */
         byte @Nullable [] nextChunk();
+
+        /** Tells whether a restart would still need the log before it. It does not count until then. Called on a background loop. */
+        default boolean needsLog() {
+            return false;
+        }
     }
 
     /** A state being built. If it is abandoned, the current state stays. */

@@ -80,6 +80,10 @@ public final class ChangeCursor {
         return kind == PATCH || kind == ADD;
     }
 
+    public boolean isAdd() {
+        return kind == ADD;
+    }
+
     public boolean isDelete() {
         return kind == DELETE;
     }

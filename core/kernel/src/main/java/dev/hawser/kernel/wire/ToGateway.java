@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.List;
@@ -147,6 +148,58 @@ public sealed interface ToGateway extends Message {
                     .writeVarint(request)
                     .writeInts(shares)
                     .writeList(views, (Long view, ByteWriter list) -> list.writeVarint(view));
+        }
+    }
+
+    /** A request about the history, or about its consumers. */
+    sealed interface FeedRequest extends Message {
+        int request();
+    }
+
+    /** Finds a consumer. A missing one is created, at the present or else at the oldest commit that is retained. */
+    record OpenFeed(int request, String consumer, String pattern, boolean fromNow) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(80)
+                    .writeVarint(request)
+                    .writeString(consumer)
+                    .writeString(pattern)
+                    .writeBoolean(fromNow);
+        }
+    }
+
+    /** Asks for what follows a position, and is answered by {@code FeedPage} or {@code NotRetained}. */
+    record ReadFeed(int request, String pattern, HistoryPosition after, int maxBytes)
+            implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            after.write(out.writeByte(81).writeVarint(request).writeString(pattern));
+            out.writeVarint(maxBytes);
+        }
+    }
+
+    /** Raises the position that the cluster keeps for a consumer. */
+    record KeepPosition(int request, String consumer, long serial, HistoryPosition position)
+            implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            position.write(
+                    out.writeByte(82).writeVarint(request).writeString(consumer).writeVarint(serial));
+        }
+    }
+
+    /** Asks for the identity's consumers, or for all if it is an admin. */
+    record ListConsumers(int request) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(83).writeVarint(request);
+        }
+    }
+
+    record RemoveConsumer(int request, String consumer, long serial) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(84).writeVarint(request).writeString(consumer).writeVarint(serial);
         }
     }
 
@@ -471,6 +524,11 @@ public sealed interface ToGateway extends Message {
             case 28 -> new SetAside(in.readList(ByteReader::readInt));
             case 29 -> new Reopen(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
             case 32 -> new Locate(in.readInt(), in.readString());
+            case 80 -> new OpenFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean());
+            case 81 -> new ReadFeed(in.readInt(), in.readString(), HistoryPosition.read(in), in.readInt());
+            case 82 -> new KeepPosition(in.readInt(), in.readString(), in.readVarint(), HistoryPosition.read(in));
+            case 83 -> new ListConsumers(in.readInt());
+            case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

@@ -6,6 +6,8 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Collections;
@@ -398,6 +400,34 @@ public sealed interface ToProcess extends Message {
         EXPIRED
     }
 
+    /**
+     * Answers a request about consumers, with those that it concerns, as they are afterwards.
+     *
+     * @param time the present. In the answer to {@code OpenFeed}, no commit that was confirmed before that request has a later time
+     */
+    record Consumers(int request, long cluster, long time, List<ConsumerEntry> consumers) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(80).writeVarint(request).writeLong(cluster).writeVarint(time);
+            out.writeList(consumers, ConsumerEntry::write);
+        }
+    }
+
+    record FeedPage(int request, HistoryPage page) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            page.write(out.writeByte(81).writeVarint(request));
+        }
+    }
+
+    /** Says that no store has what follows a position any more. The history is whole after the time. */
+    record NotRetained(int request, long wholeAfter) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(82).writeVarint(request).writeVarint(wholeAfter);
+        }
+    }
+
     static ToProcess read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
@@ -446,6 +476,9 @@ public sealed interface ToProcess extends Message {
             case 30 -> new Fallbacks(in.readList(ByteReader::readString));
             case 31 -> new Located(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 32 -> new Done(in.readInt());
+            case 80 -> new Consumers(in.readInt(), in.readLong(), in.readVarint(), in.readList(ConsumerEntry::read));
+            case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
+            case 82 -> new NotRetained(in.readInt(), in.readVarint());
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
             case 40 -> new Bookmarks(SignedBookmark.readList(in));

@@ -12,6 +12,10 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
@@ -27,6 +31,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +39,7 @@ import org.junit.jupiter.api.Test;
 class WireVectorsTest {
     private static final Path VECTORS = Path.of("../../docs/wire-vectors.json");
     private static final Path GENERATED = Path.of("target/wire-vectors.json");
+    private static final HistoryPosition POSITION = new HistoryPosition(1, new TxId(4, -3, 2), 300);
     private static final TxId ID = new TxId(3, 0xF123456789ABCDEFL, 5_000_000_000L);
     private static final long TIME = (1L << 53) - 1;
     private static final Key KEY = Key.of("a");
@@ -105,6 +111,11 @@ class WireVectorsTest {
         messages.put("delete", new ToGateway.Delete(9, 300));
         messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
+        messages.put("openFeed", new ToGateway.OpenFeed(2, "billing", "yard/*", true));
+        messages.put("readFeed", new ToGateway.ReadFeed(2, "yard/*", POSITION, 300));
+        messages.put("keepPosition", new ToGateway.KeepPosition(2, "billing", 300, HistoryPosition.after(300)));
+        messages.put("listConsumers", new ToGateway.ListConsumers(2));
+        messages.put("removeConsumer", new ToGateway.RemoveConsumer(2, "billing", 300));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
         messages.put("submitWithALabel", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300), "move"));
@@ -134,6 +145,14 @@ class WireVectorsTest {
         messages.put("receipt", new ToGateway.Receipt(70_000));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
         return messages;
+    }
+
+    private static HistoryPage pageWithARecord() {
+        var record = new ByteWriter();
+        HistoryRecord.begin(record, POSITION, new HistoryRecord.Stamp(TIME, "ann", "move"));
+        HistoryRecord.addChange(record, 7, new Change.Add(Key.of("n"), 2), null);
+        HistoryRecord.finish(record, 0);
+        return new HistoryPage(POSITION, new TreeMap<>(Map.of(7, "yard/A")), record.toSlice());
     }
 
     private static Attempt attemptWithEverything() {
@@ -181,6 +200,10 @@ class WireVectorsTest {
         messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
+        var consumer = new ConsumerEntry("billing", 300, "yard/*", 5, "ann", POSITION);
+        messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer)));
+        messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));
+        messages.put("notRetained", new ToProcess.NotRetained(2, 300));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));
         messages.put("progress", new ToProcess.Progress(300, POINTS.get(0)));

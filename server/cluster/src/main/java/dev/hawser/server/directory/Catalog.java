@@ -78,6 +78,10 @@ public interface Catalog extends Roster {
     /** Returns the server's address if it is one of {@link #gateways}, and else the empty string. */
     String gatewayOn(int server);
 
+    /** Returns the servers and groups, or null while this server has no copy of the directory. */
+    @Nullable
+    Layout layout();
+
     int shareCount();
 
     /** Returns how many shares come before this one in the order of names, in which numbers count by their value. */

@@ -233,7 +233,7 @@ public final class Heap {
 
     /** Returns how much longer a log may grow for a follower. All of a server's groups may have one, so they share the room by their sizes. */
     public long roomForLongerLog(int group) {
-        long freeBytes = Math.max(0, part(WORK_PERCENT) - report().dataBytes);
+        long freeBytes = Math.max(0, part(WORK_PERCENT) - roomForUnwrittenCommits() - report().dataBytes);
         Use own = useByReplica.getOrDefault(group, new Use(0, 0));
         double ownBytes = roomForEachLog() + own.objectBytes + own.historyBytes;
         double allBytes = part(LOGS_PERCENT) + sum(Use::objectBytes) + sum(Use::historyBytes);
@@ -243,6 +243,11 @@ public final class Heap {
     /** Returns how much the shares may take that a leader has frozen for hubs, if they are several. Most of the free room is left to others. */
     public long roomForFrozenShares(int group) {
         return roomForLongerLog(group) / BUDGETS_IN_ROOM;
+    }
+
+    /** Returns how much may wait to be written to the files of the change feed. */
+    public long roomForUnwrittenCommits() {
+        return Math.min(512 << 20, heapBytes / 16);
     }
 
     /** Returns how much of its feed each replica may keep. */

@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
@@ -151,6 +152,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public String gatewayOn(int server) {
         return "server" + server;
+    }
+
+    @Override
+    public @Nullable Layout layout() {
+        return null;
     }
 
     @Override

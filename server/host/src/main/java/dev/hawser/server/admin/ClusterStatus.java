@@ -34,7 +34,8 @@ public record ClusterStatus(
         List<CommitInDoubt> inDoubt,
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
-        List<SlowSubscriber> slowest) {
+        List<SlowSubscriber> slowest,
+        HistoryStatus history) {
 
     /** What is left of a merge: the shares that have yet to reach group 1, and the groups that have yet to be retired. */
     public record Merge(int shares, List<Integer> groups) {}

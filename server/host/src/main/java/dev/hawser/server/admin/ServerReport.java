@@ -4,6 +4,7 @@ import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.store.history.HistoryReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,4 +35,5 @@ public record ServerReport(
         Heap.Report heap,
         List<ReplicaReport> replicas,
         List<Placer.PastStep> steps,
+        HistoryReport history,
         @Nullable GatewayReport gateway) {}

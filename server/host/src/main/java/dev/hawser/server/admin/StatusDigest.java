@@ -96,7 +96,8 @@ final class StatusDigest {
                 inDoubt(),
                 hottest(),
                 slowHolders(),
-                slowest());
+                slowest(),
+                HistoryStatus.of(replies));
     }
 
     private ReadOnlyStatus readOnly() {
@@ -115,6 +116,8 @@ final class StatusDigest {
         StoreSet stores = directory.layout().storeSet();
         return !discarding
                 && !directory.layout().merges().isUnderWay()
+                && replies.values().stream()
+                        .noneMatch(reply -> reply.report().history().fetching())
                 && !stores.isChanging()
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
@@ -292,6 +295,7 @@ final class StatusDigest {
                             problems.add("the merge waits, as " + obstacle + ", or run 'hawser merge --call-off'"));
         }
         readOnly().problem(groups).ifPresent(problems::add);
+        problems.addAll(HistoryStatus.of(replies).problems());
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }

@@ -151,6 +151,7 @@ public final class HostedServer {
                 .withLoops(config.storeThreads(), config.gatewayThreads())
                 .withHeap(Heap.usableOf(Runtime.getRuntime().maxMemory()))
                 .withStore(config.tuning().store())
+                .withHistory(config.tuning().history())
                 .withGateway(config.tuning().gateway());
     }
 

@@ -16,6 +16,8 @@ public final class CheckpointFiles {
     /** Syncing this often keeps the disk's queue short, where the write-ahead log's fsync would wait behind it. */
     static final int SYNC_EVERY_BYTES = 2 << 20;
 
+    private static final long RECHECK_MICROS = 2_000;
+
     private final CheckpointFolder folder;
     private final int group;
     private final Loop loop;
@@ -92,7 +94,16 @@ public final class CheckpointFiles {
             later(dueMicros - folder.nowMicros(), same -> writeSome(same, blocks, header, state, onDurable));
             return;
         }
-        var stored = new StoredCheckpoint(header, blocks.offset());
+        finish(disk, new StoredCheckpoint(header, blocks.offset()), state, onDurable);
+    }
+
+    private void finish(
+            Disk disk, StoredCheckpoint stored, StateMachine.Checkpoint state, Consumer<StoredCheckpoint> onDurable)
+            throws IOException {
+        if (state.needsLog()) {
+            later(RECHECK_MICROS, same -> finish(same, stored, state, onDurable));
+            return;
+        }
         publish(disk, writingName(), stored.index());
         answer(() -> onDurable.accept(stored));
         folder.endTurn();

@@ -23,6 +23,11 @@ public interface Disk {
         return 0;
     }
 
+    /** Returns how much more can be written, or the highest number if that is not known. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Replaces {@code to} in one step. */
     void rename(String from, String to) throws IOException;
 

@@ -164,6 +164,14 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long freeBytes() {
+        // Both are 0 if the file system does not tell.
+        return folder.toFile().getTotalSpace() == 0
+                ? Long.MAX_VALUE
+                : folder.toFile().getUsableSpace();
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
     }

@@ -15,7 +15,10 @@ public record Mailbox(int server, Kind kind, int number) {
         /** The part of a gateway that follows groups; the number is 0. */
         HUB,
         /** A part of a gateway that serves sessions; the number is the lane. */
-        LANE
+        LANE,
+
+        /** A store's history if the number is 0, and otherwise what reads it for the lane before that number. */
+        HISTORY
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.feed.FollowerFeeds;
+import dev.hawser.server.store.history.ReplicaHistory;
 import dev.hawser.server.store.leader.EndedLeader;
 import dev.hawser.server.store.leader.Leader;
 import dev.hawser.server.store.safety.Applier;
@@ -31,6 +32,7 @@ import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class StoreGroup {
     private final GroupContext context;
     private final long bornAfter;
     private final FeedTail tail;
+    private final ReplicaHistory history;
     private GroupState state;
     private @Nullable Replica replica;
     private @Nullable Leader leader;
@@ -55,6 +58,10 @@ public final class StoreGroup {
     private long commits;
     private long denials;
     private int ledTerm;
+
+    /** Nobody replays a retired group's log, so it hands over its final state only once its history is durable. */
+    private BooleanSupplier isEndOfHistorySynced = () -> true;
+
     private long droppedBytesOfEarlierStates;
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
@@ -70,7 +77,9 @@ public final class StoreGroup {
             StoreSettings settings,
             MemoryBudget memory,
             Heap heap,
-            Meters meters) {
+            Meters meters,
+            ReplicaHistory history) {
+        this.history = history;
         this.bornAfter = bornAfter;
         context = new GroupContext(
                 group,
@@ -85,6 +94,7 @@ public final class StoreGroup {
                 new Trace(loop, meters));
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
+        state.recordIn(history);
     }
 
     public StateMachine machine() {
@@ -101,7 +111,9 @@ public final class StoreGroup {
                         server,
                         new ToGroup.Version(ask.request(), context.roster().risingVersion()));
             } else if (endedLeader != null) {
-                endedLeader.handle(server, message);
+                if (!(message instanceof ToGroup.AskFinalState) || isEndOfHistorySynced.getAsBoolean()) {
+                    endedLeader.handle(server, message);
+                }
             } else if (leader != null && !isHeldBack) {
                 leader.handle(server, message);
             } else if (FollowerFeeds.takes(message) && mayFeedAsFollower()) {
@@ -175,6 +187,7 @@ public final class StoreGroup {
         if (tidying != null) {
             tidying.cancel();
         }
+        history.close();
         context.heap().forgetReplica(context.group());
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
@@ -218,6 +231,10 @@ public final class StoreGroup {
         }
     }
 
+    private void noteRetiredGroups() {
+        state.retiredGroups().forEach((group, end) -> history.takeOver(group, end.index(), end.last()));
+    }
+
     private void stopLeading() {
         if (endedLeader != null) {
             endedLeader.stop();
@@ -250,9 +267,13 @@ public final class StoreGroup {
                 following.onApplied();
             }
             commits += result.commitCount();
+            noteRetiredGroups();
             countData();
             // Only the leader knows of the noes that need no record.
             countDenials(leader != null ? leader.onApplied(result) : result.votes());
+            if (state.isFinal()) {
+                isEndOfHistorySynced = history.sync();
+            }
             if (state.isFinal() && leader != null) {
                 onLead(ledTerm);
             }
@@ -275,7 +296,7 @@ public final class StoreGroup {
 
         @Override
         public Checkpoint checkpoint() {
-            return new GroupCheckpoint(state, context.settings().chunkBytes());
+            return history.guard(new GroupCheckpoint(state, context.settings().chunkBytes()));
         }
 
         @Override
@@ -293,6 +314,8 @@ public final class StoreGroup {
                     droppedBytesOfEarlierStates += state.droppedBytes();
                     state = restored;
                     stopFollowing();
+                    state.recordIn(history);
+                    noteRetiredGroups();
                     tail.clear();
                     countData();
                     context.clock().onLogged(state.last());

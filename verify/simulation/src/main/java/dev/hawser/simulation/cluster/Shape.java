@@ -5,6 +5,7 @@ import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
+import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.world.Dice;
 
 /**
@@ -142,7 +143,14 @@ public record Shape(
     }
 
     ServerSettings applyTo(ServerSettings settings) {
-        return settings.withStore(store).withGateway(gateway).withReplication(replication);
+        HistorySettings usual = settings.history();
+        return settings.withHistory(new HistorySettings(
+                        usual.retentionMicros(),
+                        usual.maxBytes(),
+                        Math.min(usual.segmentBytes(), replication.segmentBytes())))
+                .withStore(store)
+                .withGateway(gateway)
+                .withReplication(replication);
     }
 
     String zoneOf(int server) {

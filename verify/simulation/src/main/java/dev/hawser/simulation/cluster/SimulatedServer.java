@@ -15,6 +15,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
+import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -41,6 +42,7 @@ public final class SimulatedServer {
     private double clockRate = 1;
     private long timeOfDayErrorMicros;
     private long heapBytes = Long.MAX_VALUE;
+    private HistorySettings history = HistorySettings.DEFAULT;
 
     SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
         this.cluster = cluster;
@@ -124,6 +126,11 @@ public final class SimulatedServer {
         this.heapBytes = heapBytes;
     }
 
+    /** Takes effect at the next start. */
+    public void setHistory(HistorySettings history) {
+        this.history = history;
+    }
+
     /** Starts the server, unless it is up or retired. */
     public void start() {
         if (!isUp() && cluster.servers().contains(this)) {
@@ -181,6 +188,7 @@ public final class SimulatedServer {
         Shape shape = cluster.shape();
         ServerSettings settings = cluster.tune(ServerSettings.of(member, cluster.seeds())
                 .withLoops(shape.loops(), shape.loops())
+                .withHistory(history)
                 .withHeap(heapBytes));
         try {
             Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);

@@ -6,6 +6,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToServer;
@@ -86,6 +87,7 @@ public final class Wiretap {
             case GROUP -> to.number() == 0 ? List.of() : readParcel(parcel, Wiretap::readWithoutBookmarks);
             case HUB -> readParcel(parcel, ToHub::read);
             case LANE -> readParcel(parcel, ToLane::read);
+            case HISTORY -> readParcel(parcel, ToHistory::read);
             case RAFT, SERVER -> List.of();
         };
     }

@@ -18,6 +18,7 @@ public final class SimulatedDisk {
     private final Map<String, Content> names = new TreeMap<>();
     private final List<Relink> unsyncedNames = new ArrayList<>();
     private Ailment ailment = Ailment.NONE;
+    private long capacityBytes = Long.MAX_VALUE;
     private long clockMillis;
     private int changesBeforeTrap;
     private @Nullable Runnable trap;
@@ -57,6 +58,11 @@ public final class SimulatedDisk {
 
     public void setAilment(Ailment ailment) {
         this.ailment = ailment;
+    }
+
+    /** Says how large the disk claims to be. Only an ailment makes writes fail. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
     }
 
     /** Returns the size of the files whose names end so. */
@@ -124,6 +130,15 @@ public final class SimulatedDisk {
         return file.getKey();
     }
 
+    /** Damages all files whose names start so. */
+    public void corruptAll(String prefix) {
+        names.forEach((name, content) -> {
+            if (name.startsWith(prefix)) {
+                content.corrupt(dice);
+            }
+        });
+    }
+
     /** Cuts one file short, and returns its name. */
     public String cutShort() {
         if (names.isEmpty()) {
@@ -160,6 +175,11 @@ public final class SimulatedDisk {
         @Override
         public long birthMillis(String name) {
             return Objects.requireNonNull(names.get(name)).birthMillis;
+        }
+
+        @Override
+        public long freeBytes() {
+            return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - bytesIn(""));
         }
 
         @Override

@@ -278,12 +278,14 @@ class DirectoryTest {
     @Test
     void aNewGroupTakesNoIdThatWasResolvedBeforeIt() throws IOException {
         var site = Site.ofThree();
-        site.fence(2, 1_234);
+        long birth = site.timeline.nowMicros() - 1_234;
+        site.fence(2, birth);
 
         site.admin("grow", Order.forGroups(7));
+        long afterGrowth = site.timeline.nowMicros();
         site.settle();
 
-        assertThat(site.savedDirectory(3).layout().group(7).bornAfter()).isEqualTo(1_234);
+        assertThat(site.savedDirectory(3).layout().group(7).bornAfter()).isBetween(birth, afterGrowth);
     }
 
     @Test

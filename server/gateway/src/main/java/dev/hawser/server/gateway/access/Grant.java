@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.access;
 
+import dev.hawser.server.directory.NamePatterns;
+
 /**
  * A right on the shares whose names match a pattern.
  *
@@ -10,27 +12,6 @@ public record Grant(Right right, String pattern) {
     public static final String EVERY_SHARE = "*";
 
     boolean allows(Right wanted, String share) {
-        return right.compareTo(wanted) >= 0 && matches(share);
-    }
-
-    private boolean matches(String name) {
-        String[] pieces = pattern.split("\\*", -1);
-        if (pieces.length == 1) {
-            return name.equals(pattern);
-        }
-        if (!name.startsWith(pieces[0])) {
-            return false;
-        }
-        // Taking each piece at its first occurrence leaves the most room for the rest, so nothing is tried twice.
-        int position = pieces[0].length();
-        for (int piece = 1; piece < pieces.length - 1; piece++) {
-            int found = name.indexOf(pieces[piece], position);
-            if (found < 0) {
-                return false;
-            }
-            position = found + pieces[piece].length();
-        }
-        String ending = pieces[pieces.length - 1];
-        return name.length() - position >= ending.length() && name.endsWith(ending);
+        return right.compareTo(wanted) >= 0 && NamePatterns.matches(pattern, share);
     }
 }

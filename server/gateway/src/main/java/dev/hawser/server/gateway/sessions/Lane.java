@@ -16,6 +16,7 @@ import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.OldCopies;
 import dev.hawser.server.gateway.frames.Pacer;
+import dev.hawser.server.gateway.history.Exchange;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
@@ -113,6 +114,7 @@ public final class Lane {
                         shared.settings, routes, rounds, shared.catalog, turns, counts, shared.memory, shared.meters),
                 turns,
                 new Resolver(routes, rounds, shared.catalog),
+                new Exchange(routes, courier, paths, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new FullHeaps(shared.heap),
                 shared.replies,
@@ -134,6 +136,7 @@ public final class Lane {
 
     public void start() {
         services.rounds().start();
+        services.history().start();
         courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, this::take);
         paths.onNewLeader(loop, group -> {
             services.turns().leaderChanged(group);

@@ -21,6 +21,7 @@ import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.history.FeedRequests;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import java.util.Arrays;
@@ -95,6 +96,12 @@ final class Requests {
             locate(locate, bytes);
         } else if (message instanceof ToGateway.Keep keep) {
             keep(keep, bytes);
+        } else if (message instanceof ToGateway.FeedRequest request) {
+            int room = bytes + (request instanceof ToGateway.KeepPosition ? 0 : LARGE_REPLY_BYTES);
+            if (admit(request.request(), room, null)) {
+                new FeedRequests(services.history(), caller.identity(), answer(request.request(), room, caller::send))
+                        .take(request);
+            }
         } else {
             throw new MalformedException("a session has only one hello");
         }

@@ -13,6 +13,7 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
 import dev.hawser.server.gateway.frames.Pacer;
+import dev.hawser.server.gateway.history.Exchange;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Counts;
@@ -39,6 +40,7 @@ record Services(
         Commits commits,
         Turns turns,
         Resolver resolver,
+        Exchange history,
         Budget requests,
         FullHeaps fullHeaps,
         MemoryBudget replies,

@@ -3,10 +3,11 @@ package dev.hawser.server.host.config;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
+import dev.hawser.server.store.history.HistorySettings;
 import java.util.concurrent.TimeUnit;
 
 /** The settings of the store and the gateway that a configuration can change. */
-public record Tuning(StoreSettings store, GatewaySettings gateway) {
+public record Tuning(StoreSettings store, HistorySettings history, GatewaySettings gateway) {
     private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
     private static final int MAX_TURN_MILLIS = 3_600_000;
 
@@ -61,6 +62,7 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
                         store.crowdedCommits(),
                         feedTailBytes(store.feedTailBytes()),
                         store.chunkBytes()),
+                history(settings),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTurns(Micros.ofMillis(turnMillis), Micros.ofMillis(longTurnMillis))
                         .withTailBudget(Runtime.getRuntime().maxMemory() / HEAP_PER_TAIL_BYTE)
@@ -73,6 +75,15 @@ public record Tuning(StoreSettings store, GatewaySettings gateway) {
     /** Returns how many clients a server takes by default. An idle one needs a quarter of its part of the heap, and no account has that. */
     static int connectionsThatFit(long heapBytes) {
         return (int) Math.min(USUAL_MAX_CONNECTIONS, heapBytes / HEAP_BYTES_PER_CONNECTION);
+    }
+
+    private static HistorySettings history(Settings settings) {
+        HistorySettings usual = HistorySettings.DEFAULT;
+        int seconds = settings.number("history.seconds", 1, Integer.MAX_VALUE, (int)
+                TimeUnit.MICROSECONDS.toSeconds(usual.retentionMicros()));
+        return new HistorySettings(
+                Micros.ofSeconds(seconds),
+                settings.mebibytes("history.size").map(size -> size << 20).orElse(usual.maxBytes()));
     }
 
     private static int feedTailBytes(int leastBytes) {

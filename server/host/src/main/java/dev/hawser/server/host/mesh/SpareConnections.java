@@ -89,6 +89,7 @@ final class SpareConnections {
             case GROUP -> EnumSet.of(Mailbox.Kind.GROUP, Mailbox.Kind.HUB, Mailbox.Kind.LANE, Mailbox.Kind.SERVER);
             case HUB, LANE -> EnumSet.of(Mailbox.Kind.GROUP);
             case RAFT, SERVER -> EnumSet.of(kind);
+            case HISTORY -> EnumSet.noneOf(Mailbox.Kind.class);
         };
     }
 }

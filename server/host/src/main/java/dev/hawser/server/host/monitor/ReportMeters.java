@@ -5,6 +5,7 @@ import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.GroupReport;
+import dev.hawser.server.store.history.HistoryReport;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -40,6 +41,9 @@ final class ReportMeters {
                 Tags.empty(),
                 (double) report.heap().dataBytes() / report.heap().heapBytes());
         report.replicas().forEach(this::showReplica);
+        if (!report.replicas().isEmpty()) {
+            showHistory(report.history());
+        }
         if (report.gateway() != null) {
             showGateway(report.gateway());
         }
@@ -61,6 +65,17 @@ final class ReportMeters {
             gauge("hawser.group.in.doubt", group, store.undecided().size());
             count("hawser.group.commits", group, store.commits());
             count("hawser.group.denials", group, store.denials());
+        }
+    }
+
+    private void showHistory(HistoryReport history) {
+        gauge("hawser.history.bytes", Tags.empty(), (double) history.bytes());
+        gauge("hawser.history.whole.seconds", Tags.empty(), history.wholeMicros() / MICROS_PER_SECOND);
+        gauge("hawser.history.shortened", Tags.empty(), history.shortage() == null ? 0 : 1);
+        for (HistoryReport.ConsumerLag consumer : history.consumers()) {
+            Tags name = Tags.of("consumer", consumer.name());
+            gauge("hawser.consumer.lag.seconds", name, consumer.lagMicros() / MICROS_PER_SECOND);
+            gauge("hawser.consumer.retention.used.ratio", name, consumer.retentionUsed());
         }
     }
 

@@ -26,6 +26,11 @@ public record TimedDisk(Disk disk, Meters meters) implements Disk {
     }
 
     @Override
+    public long freeBytes() {
+        return disk.freeBytes();
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         disk.rename(from, to);
     }

@@ -1,6 +1,8 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.feed.Copies;
@@ -36,6 +38,7 @@ final class Departures {
     private final Copies copies;
     private final Map<Integer, Hold> holds = new TreeMap<>();
     private final Map<Integer, Copying> copying = new TreeMap<>();
+    private Shares shares = Shares.NONE;
     private long restsUntilMicros = Long.MIN_VALUE;
 
     /** A move whose next pass will begin at that time, or later. */
@@ -61,6 +64,10 @@ final class Departures {
         moves = state.moves();
         this.batcher = batcher;
         this.copies = copies;
+    }
+
+    void learn(Shares latest) {
+        shares = latest;
     }
 
     void onAsk(int server, ToGroup.AskPiece ask) {
@@ -153,10 +160,12 @@ final class Departures {
         if (hold.sealing) {
             return false;
         }
-        if (moves.mayLeave(ask.share(), ask.move())) {
+        ShareEntry entry = shares.get(ask.share());
+        if (entry != null && moves.mayLeave(ask.share(), ask.move())) {
             if (moves.preparedOn(ask.share()).findAny().isEmpty()) {
                 // An attempt that is on its way into the log may still spoil this.
                 hold.sealing = true;
+                batcher.log(new Command.NoteName(entry.id(), entry.name()), Haste.NEXT, Batcher.Callback.NONE);
                 batcher.log(
                         new Command.SealShare(ask.share(), ask.move(), ask.target()),
                         Haste.NEXT,

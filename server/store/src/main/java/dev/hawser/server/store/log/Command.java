@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.ConsumerChange;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.FinalPiece;
 import dev.hawser.server.shares.IdRanges;
@@ -291,6 +292,29 @@ public sealed interface Command {
         }
     }
 
+    /** The history begins with this batch. Earlier ones may lack their authors, and the names of the shares that left. */
+    record BeginHistory() implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(130);
+        }
+    }
+
+    /** Gives the history the name of a share that is about to leave the group, since the directory forgets a deleted share's. */
+    record NoteName(int share, String name) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(131).writeVarint(share).writeString(name);
+        }
+    }
+
+    record ChangeConsumer(ConsumerChange change) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            change.write(out.writeByte(132));
+        }
+    }
+
     /** Opens a leader's first batch. See {@link dev.hawser.server.peers.Eras}. */
     record BeginEra(long id) implements Command {
         @Override
@@ -378,6 +402,9 @@ public sealed interface Command {
                 new Prepare(
                         in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint(), Author.read(in));
             case 102 -> new Reach(in.readVarint());
+            case 130 -> new BeginHistory();
+            case 131 -> new NoteName(in.readInt(), in.readString());
+            case 132 -> new ChangeConsumer(ConsumerChange.read(in));
             case 110 -> new NotePartner(Decided.read(in));
             case 112 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));
             case 111 -> new Deny(AttemptId.read(in), Denial.read(in), Acknowledgement.read(in));

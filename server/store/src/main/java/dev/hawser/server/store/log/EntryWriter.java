@@ -8,16 +8,19 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.server.shares.ShareView;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one commit's changes to one share, and notes them down as an entry of the share's log. */
 public final class EntryWriter implements Workspace {
     private final ShareView share;
     private final long time;
+    private final BiConsumer<Change, ShareView> observer;
     private final ByteWriter changes;
 
     /** Takes an empty writer to collect the changes in. */
-    public EntryWriter(ShareView share, long time, ByteWriter changes) {
+    public EntryWriter(ShareView share, long time, ByteWriter changes, BiConsumer<Change, ShareView> observer) {
+        this.observer = observer;
         this.changes = changes;
         this.share = share;
         this.time = time;
@@ -40,6 +43,7 @@ public final class EntryWriter implements Workspace {
 
     @Override
     public void apply(Change change) {
+        observer.accept(change, share);
         // An entry past the limit makes a step that will be dropped.
         if (share.apply(change, time) && changes.size() <= FeedStep.MAX_BYTES) {
             change.write(changes);

@@ -70,6 +70,7 @@ public final class Applier {
                 state.index);
         state.term = header.term();
         state.batchNumber = header.number();
+        state.recorder.beginBatch(state.index, state.last, index, header.timeOfDayMicros());
         return new Applier(state, index, header.stamp()).applyAll(batch.effects());
     }
 
@@ -116,6 +117,7 @@ public final class Applier {
         var step = new FeedStep(state.index, index, state.closed(), feed.takeArray(), seals);
         long lowestBefore = closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
+        state.recorder.endBatch(state.settled(), state.expectedGroups);
         state.index = index;
         state.isFinal = endsGroup && state.undecided.all().isEmpty();
         return new Result(votes, step, commitCount);
@@ -147,6 +149,13 @@ public final class Applier {
             return earlier != null ? earlier : deny(deny.attempt(), deny.denial());
         } else if (command instanceof Command.BeginEra era) {
             state.beginEra(era.id());
+        } else if (command instanceof Command.BeginHistory) {
+            state.hasHistory = true;
+            state.recorder.beginHistory();
+        } else if (command instanceof Command.NoteName note) {
+            state.recorder.noteName(note.share(), note.name());
+        } else if (command instanceof Command.ChangeConsumer change) {
+            state.consumers.apply(change.change(), index);
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.WideFence fence) {
@@ -204,6 +213,7 @@ public final class Applier {
         long time = commit.time();
         invariant(time > state.last, "a commit at %s lies within the last time %s", time, state.last);
         state.last = time;
+        state.recorder.expectCommit(commit);
         Slice entries = commit.entries();
         for (ByteReader in = entries.reader(); in.hasMore(); ) {
             int share = in.readInt();
@@ -241,7 +251,9 @@ public final class Applier {
     private void dropIfEnded(int share) {
         if (state.hasEnded(share)) {
             state.droppedBytes += state.share(share).heldBytes();
-            state.shares.remove(share);
+            if (state.shares.remove(share) != null) {
+                state.recorder.onShareDeleted(share, state.last + 1);
+            }
             state.moves.forget(share);
             LogEntry.endAt(++state.last).write(feed.writeVarint(share));
         }

@@ -36,7 +36,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         LIBRARY_IDS,
         FINAL,
         RETIRED_GROUP,
-        ARRIVING_GROUP
+        ARRIVING_GROUP,
+        HISTORY
     }
 
     private interface Chunks {
@@ -99,6 +100,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         header.writeVarint(state.storeSetVersion).writeVarint(state.term).writeVarint(state.batchNumber);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
         add(prefix(Kind.READ_ONLY), List.of(encode(state.readOnly::write)).iterator());
+        add(
+                prefix(Kind.HISTORY).writeBoolean(state.hasHistory),
+                List.of(encode(state.consumers::write)).iterator());
         List<Consumer<ByteWriter>> prepared =
                 state.undecided.all().stream().map(Prepared::freeze).toList();
         add(
@@ -156,6 +160,10 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
             case ARRIVING_GROUP ->
                 load(state.retiredGroups.arriving.computeIfAbsent(in.readInt(), group -> new GroupState(0)), in);
             case READ_ONLY -> state.readOnly = ReadOnly.read(in);
+            case HISTORY -> {
+                state.hasHistory = in.readBoolean();
+                state.consumers.load(in);
+            }
             case PREPARED -> state.undecided.add(Prepared.read(in));
             case LEDGER -> state.ledger.load(in);
             case LIBRARY_IDS -> state.ledger.loadLibraryIds(in);

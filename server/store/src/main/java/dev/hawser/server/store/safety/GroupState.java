@@ -20,6 +20,9 @@ import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.SharePrefetcher;
+import dev.hawser.server.store.history.Consumers;
+import dev.hawser.server.store.history.Recorder;
+import dev.hawser.server.store.history.ReplicaHistory;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.List;
@@ -40,6 +43,12 @@ public final class GroupState extends GroupView {
     final PastForces pastForces = new PastForces(this);
     final RetiredGroups retiredGroups = new RetiredGroups();
     final long bornAfter;
+    final Consumers consumers = new Consumers();
+
+    /** No part of the state: it is told all that is applied. */
+    Recorder recorder = new Recorder();
+
+    boolean hasHistory;
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
     final ByteWriter feedRoom = new ByteWriter();
@@ -95,6 +104,27 @@ public final class GroupState extends GroupView {
     /** Returns how far the log of this group has been applied. */
     public Bookmark bookmark(int group) {
         return new Bookmark(group, eras.at(index), index);
+    }
+
+    /** Has the history record all that is applied from now on. */
+    public void recordIn(ReplicaHistory history) {
+        recorder = history.attach(consumers);
+        changes.observeWith(recorder);
+        if (hasHistory) {
+            recorder.beginHistory();
+        }
+    }
+
+    public boolean hasHistory() {
+        return hasHistory;
+    }
+
+    public Consumers consumers() {
+        return consumers;
+    }
+
+    public long bornAfter() {
+        return bornAfter;
     }
 
     public Eras eras() {

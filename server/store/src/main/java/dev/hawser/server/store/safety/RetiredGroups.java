@@ -4,6 +4,7 @@ import dev.hawser.server.peers.FinalPiece;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ public final class RetiredGroups {
     /** Returns a group's final state, or null unless all of it has been logged. */
     public @Nullable GroupState stateOf(int group) {
         return whole.get(group);
+    }
+
+    public void forEach(BiConsumer<Integer, GroupState> action) {
+        whole.forEach(action);
     }
 
     void take(FinalPiece piece) {

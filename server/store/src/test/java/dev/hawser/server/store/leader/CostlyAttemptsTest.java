@@ -67,7 +67,10 @@ class CostlyAttemptsTest {
         replicate();
 
         assertThat(votes()).containsExactly(new Vote.No(new Denial(Denial.Reason.TOO_MUCH_WORK, SHARE, BIG)));
-        assertThat(logged).allMatch(effect -> effect instanceof Command.Deny || effect instanceof Command.BeginEra);
+        assertThat(logged)
+                .allMatch(effect -> effect instanceof Command.Deny
+                        || effect instanceof Command.BeginEra
+                        || effect instanceof Command.BeginHistory);
     }
 
     @Test

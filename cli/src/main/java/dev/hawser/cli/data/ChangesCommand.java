@@ -1,0 +1,130 @@
+package dev.hawser.cli.data;
+
+import dev.hawser.ConnectionState;
+import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
+import dev.hawser.FeedChange;
+import dev.hawser.FeedCommit;
+import dev.hawser.Hawser;
+import dev.hawser.UnavailableException;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.client.values.Json;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "changes",
+        header = "Print every commit to some shares as a line of JSON, from where a named consumer left off.",
+        description =
+                "The cluster keeps the consumer's position, which is raised once lines have been written. So after a kill some lines may"
+                        + " come again, and none is left out. A new consumer starts at the oldest commit that is retained.",
+        exitCodeListHeading = "%nExit status:%n",
+        exitCodeList = {
+            "0:it has caught up",
+            "1:the output was closed, the cluster refused, or the history is no longer retained"
+        })
+public final class ChangesCommand extends PrintingCommand {
+    private static final long ACKNOWLEDGE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Parameters(
+            paramLabel = "PATTERN",
+            description = "The shares, such as 'yard/*'. Those that are created later count too.")
+    private @Nullable String pattern;
+
+    @Option(
+            names = "--consumer",
+            required = true,
+            paramLabel = "NAME",
+            description = "The name under which the cluster keeps the position.")
+    private @Nullable String consumer;
+
+    @Option(names = "--until-now", description = "End once all that was committed before the start has been printed.")
+    private boolean untilNow;
+
+    @Option(names = "--from-now", description = "If the consumer is new, start at the present.")
+    private boolean fromNow;
+
+    @Option(
+            names = "--after",
+            paramLabel = "POSITION",
+            description = "Start after this position, and not after the one that the cluster keeps.")
+    private @Nullable String after;
+
+    @Override
+    public Integer call() {
+        try (Hawser hawser = cluster.connect()) {
+            Feed feed = hawser.feed(
+                    Objects.requireNonNull(consumer),
+                    Objects.requireNonNull(pattern),
+                    fromNow ? Feed.Start.NOW : Feed.Start.OLDEST);
+            if (after != null) {
+                feed.seek(after);
+            }
+            while (true) {
+                try {
+                    return print(feed);
+                } catch (UnavailableException outage) {
+                    if (untilNow
+                            || Thread.currentThread().isInterrupted()
+                            || hawser.state() == ConnectionState.CLOSED) {
+                        throw outage;
+                    }
+                    err().println("-- still trying: " + outage.getMessage());
+                    err().flush();
+                }
+            }
+        }
+    }
+
+    private int print(Feed feed) {
+        long dueNanos = System.nanoTime();
+        while (true) {
+            FeedBatch batch = feed.next();
+            batch.commits().forEach(commit -> out().print(toLine(commit)));
+            // This flushes the lines, too.
+            if (out().checkError()) {
+                return 1;
+            }
+            boolean isDone = untilNow && batch.isCaughtUp();
+            if (isDone || System.nanoTime() - dueNanos >= 0) {
+                feed.acknowledge(batch.position());
+                dueNanos = System.nanoTime() + ACKNOWLEDGE_EVERY_NANOS;
+            }
+            if (isDone) {
+                return 0;
+            }
+        }
+    }
+
+    private static String toLine(FeedCommit commit) {
+        return "{\"position\":\"" + commit.position() + "\",\"id\":\"" + commit.id() + "\",\"time\":" + commit.time()
+                + ",\"timeOfDay\":\"" + commit.timeOfDay() + "\",\"identity\":" + Json.quote(commit.identity())
+                + ",\"label\":" + Json.quote(commit.label())
+                + ",\"changes\":" + toArray(commit.changes().stream().map(ChangesCommand::toJson))
+                + ",\"deletedShares\":"
+                + toArray(commit.deletedShares().stream().map(Json::quote)) + "}\n";
+    }
+
+    private static String toJson(FeedChange change) {
+        return "{\"share\":" + Json.quote(change.share()) + ",\"collection\":" + Json.quote(change.collection())
+                + ",\"kind\":\"" + change.kind().name().toLowerCase(Locale.ROOT) + "\",\"key\":"
+                + Json.quote(change.key())
+                + ",\"before\":" + change.beforeJson() + ",\"after\":" + change.afterJson() + "}";
+    }
+
+    private static String toArray(Stream<String> elements) {
+        return elements.collect(Collectors.joining(",", "[", "]"));
+    }
+}

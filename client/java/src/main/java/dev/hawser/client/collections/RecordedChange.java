@@ -1,0 +1,102 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.FeedChange;
+import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.values.CollectionKey;
+import dev.hawser.client.values.CollectionKind;
+import dev.hawser.client.values.Json;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.ListOrder;
+import org.jspecify.annotations.Nullable;
+
+/** One object before and after a commit of the history, read by the rules of its key alone. */
+public record RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is)
+        implements FeedChange {
+    /** Returns the net effect of this and a later change to the same object. */
+    public RecordedChange then(RecordedChange later) {
+        return new RecordedChange(share, owner, stored, was, later.is);
+    }
+
+    /** An object may have come and gone within the commit. And a list keeps its order twice, of which one side is enough. */
+    public boolean saysNothing() {
+        return (was == null && is == null)
+                || (owner.kind() == CollectionKind.LIST
+                        && new ListOrder(owner.prefix()).positions().contains(stored));
+    }
+
+    @Override
+    public String collection() {
+        return owner.name();
+    }
+
+    @Override
+    public FeedChange.Kind kind() {
+        return switch (owner.kind()) {
+            case COUNTER -> FeedChange.Kind.COUNTER;
+            case QUEUE -> FeedChange.Kind.QUEUE;
+            case LIST -> owner.entries().contains(stored) ? FeedChange.Kind.LIST : FeedChange.Kind.LIST_ORDER;
+            default -> owner.kind().isSet() ? FeedChange.Kind.SET : FeedChange.Kind.MAP;
+        };
+    }
+
+    @Override
+    public String key() {
+        int start = owner.prefix().length() + 1;
+        return kind() == FeedChange.Kind.LIST_ORDER && start <= stored.length()
+                ? Values.text(new Slice(stored.bytes(), start, stored.length() - start))
+                : owner.textOf(stored);
+    }
+
+    @Override
+    public <K> K key(Class<K> type) {
+        return KeyClass.of(type).in(owner, stored);
+    }
+
+    @Override
+    public <V> @Nullable V before(Class<V> type) {
+        return decode(was, type);
+    }
+
+    @Override
+    public <V> @Nullable V after(Class<V> type) {
+        return decode(is, type);
+    }
+
+    @Override
+    public @Nullable String beforeJson() {
+        return json(was);
+    }
+
+    @Override
+    public @Nullable String afterJson() {
+        return json(is);
+    }
+
+    private <V> @Nullable V decode(byte @Nullable [] object, Class<V> type) {
+        byte[] value = asValue(object);
+        return value == null ? null : ObjectMapper.of(type).decode(share, stored, value);
+    }
+
+    private @Nullable String json(byte @Nullable [] object) {
+        byte[] value = asValue(object);
+        return value == null ? null : Json.ofObject(value);
+    }
+
+    private byte @Nullable [] asValue(byte @Nullable [] object) {
+        FeedChange.Kind kind = kind();
+        if (kind == FeedChange.Kind.COUNTER || (kind == FeedChange.Kind.LIST_ORDER && object != null)) {
+            return ObjectMapper.of(Long.class).encode(Counter.valueOf(object));
+        }
+        return kind == FeedChange.Kind.SET && object != null
+                ? ObjectMapper.of(Boolean.class).encode(true)
+                : object;
+    }
+
+    @Override
+    public String toString() {
+        return share + ":" + collection() + "/" + key() + " from " + beforeJson() + " to " + afterJson();
+    }
+}

@@ -1,0 +1,159 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
+import dev.hawser.FeedCommit;
+import dev.hawser.NotRetainedException;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks for page after page, and puts each commit together from its records, which may lie in several pages. */
+public final class FeedReader implements Feed {
+    private static final long QUIET_MICROS = Micros.ofSeconds(1);
+
+    /** Verdicts and frames wait behind a page, so pages grow only while they arrive quickly. */
+    private static final int LEAST_PAGE_BYTES = 16 << 10;
+
+    private static final long QUICK_MICROS = Micros.ofMillis(400);
+
+    private final Feeds feeds;
+    private final Positions positions;
+    private final ConsumerEntry consumer;
+    private final HistoryPosition presentAtOpening;
+    private HistoryPosition delivered;
+    private HistoryPosition received;
+
+    /** The commit within which the last page ended. */
+    private @Nullable RecordedCommit unfinished;
+
+    private @Nullable CompletableFuture<ToProcess> asked;
+    private volatile int pageBytes = LEAST_PAGE_BYTES;
+
+    FeedReader(Feeds feeds, Positions positions, ConsumerEntry consumer, long time) {
+        this.feeds = feeds;
+        this.positions = positions;
+        this.consumer = consumer;
+        presentAtOpening = HistoryPosition.after(time);
+        delivered = consumer.position();
+        received = delivered;
+    }
+
+    @Override
+    public FeedBatch next() {
+        long untilMicros = feeds.loop().nowMicros() + QUIET_MICROS;
+        boolean wasCaughtUp = !presentAtOpening.isAfter(delivered);
+        while (true) {
+            FeedBatch batch = take(feeds.waiter().await(() -> askForPage(pageBytes)));
+            if (!received.equals(received.endOfCommit())) {
+                // The page was full. The next one travels while the application works on this.
+                var unused = askForPage(pageBytes);
+            }
+            if (!batch.commits().isEmpty()
+                    || batch.isCaughtUp() != wasCaughtUp
+                    || feeds.loop().nowMicros() >= untilMicros) {
+                return batch;
+            }
+        }
+    }
+
+    /** Is the half of {@link #next} that waits. The reply must be given to {@link #take}. */
+    public CompletableFuture<ToProcess> askForPage(int maxBytes) {
+        if (asked == null || asked.isCompletedExceptionally()) {
+            HistoryPosition after = received;
+            long startMicros = feeds.loop().nowMicros();
+            asked = feeds.asker()
+                    .ask(number -> new ToGateway.ReadFeed(number, consumer.pattern(), after, maxBytes), ToProcess.class)
+                    .whenComplete((reply, failure) -> {
+                        boolean isQuick = feeds.loop().nowMicros() - startMicros < QUICK_MICROS;
+                        pageBytes = isQuick
+                                ? Math.min(HistoryPage.MAX_BYTES, 2 * maxBytes)
+                                : Math.max(LEAST_PAGE_BYTES, maxBytes / 4);
+                    });
+        }
+        return asked;
+    }
+
+    public FeedBatch take(ToProcess reply) {
+        asked = null;
+        if (reply instanceof ToProcess.NotRetained lost) {
+            String oldest = positions.format(HistoryPosition.after(lost.wholeAfter()));
+            throw new NotRetainedException(
+                    ("The consumer '%s' is %,d s behind the oldest history that the cluster retains, and would miss commits. Copy the shares"
+                                    + " afresh, or accept the gap and go on after position %s.")
+                            .formatted(
+                                    consumer.name(),
+                                    (lost.wholeAfter() - delivered.time()) / Micros.ofSeconds(1) + 1,
+                                    oldest),
+                    oldest);
+        }
+        HistoryPage page = ((ToProcess.FeedPage) reply).page();
+        List<FeedCommit> commits = new ArrayList<>();
+        for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
+            if (unfinished != null && record.position().isAfter(unfinished.end())) {
+                finish(unfinished, commits);
+            }
+            if (unfinished == null) {
+                unfinished = new RecordedCommit(positions, record);
+            }
+            unfinished.add(record, page.names());
+        }
+        received = page.through();
+        if (unfinished != null && !unfinished.end().isAfter(received)) {
+            finish(unfinished, commits);
+        }
+        delivered = delivered.max(
+                received.equals(received.endOfCommit()) ? received : HistoryPosition.after(received.time() - 1));
+        return new FeedBatch(Collections.unmodifiableList(commits), position(), !presentAtOpening.isAfter(delivered));
+    }
+
+    private void finish(RecordedCommit commit, List<FeedCommit> commits) {
+        commits.add(commit);
+        delivered = commit.end();
+        unfinished = null;
+    }
+
+    @Override
+    public void acknowledge(String position) {
+        feeds.waiter().await(() -> acknowledgeAsync(position));
+    }
+
+    public CompletableFuture<ToProcess.Consumers> acknowledgeAsync(String position) {
+        HistoryPosition parsed = positions.parse(position);
+        return feeds.ask(number -> new ToGateway.KeepPosition(number, consumer.name(), consumer.serial(), parsed));
+    }
+
+    @Override
+    public String position() {
+        return positions.format(delivered);
+    }
+
+    @Override
+    public void seek(String position) {
+        seek(positions.parse(position));
+    }
+
+    private void seek(HistoryPosition position) {
+        delivered = position;
+        received = position;
+        unfinished = null;
+        asked = null;
+    }
+
+    @Override
+    public void seekAfter(long time) {
+        if (time < 0) {
+            throw new IllegalArgumentException("A cluster time is not negative, unlike " + time + ".");
+        }
+        seek(HistoryPosition.after(time));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.client.feed;
+
+import dev.hawser.Feed;
+import dev.hawser.FeedConsumer;
+import dev.hawser.HawserException;
+import dev.hawser.client.values.Values;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** Opens, lists and removes consumers. Any thread may call it. */
+public record Feeds(Loop loop, Asker asker, Waiter waiter) {
+    /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
+    private static final int MAX_TEXT_BYTES = 4_096;
+
+    /** Sends a request, again in each new session, until it is answered or the deadline has passed. */
+    public interface Asker {
+        <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType);
+    }
+
+    /** Blocks for a future, and throws its failure. */
+    public interface Waiter {
+        <T> T await(Supplier<CompletableFuture<T>> question);
+    }
+
+    public CompletableFuture<FeedReader> open(String consumer, String pattern, Feed.Start start) {
+        Objects.requireNonNull(start);
+        if (Values.utf8(consumer).length + Values.utf8(pattern).length > MAX_TEXT_BYTES) {
+            throw new HawserException("A consumer's name has at most 100 characters, and its pattern 200.");
+        }
+        return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW))
+                .thenApply(reply -> new FeedReader(
+                        this, new Positions(reply.cluster()), reply.consumers().get(0), reply.time()));
+    }
+
+    public CompletableFuture<List<FeedConsumer>> list() {
+        return ask(ToGateway.ListConsumers::new)
+                .thenApply(reply -> reply.consumers().stream()
+                        .map(entry -> new FeedConsumer(
+                                entry.name(),
+                                entry.pattern(),
+                                entry.identity(),
+                                new Positions(reply.cluster()).format(entry.position()),
+                                Duration.of(
+                                        Math.max(
+                                                0,
+                                                reply.time() - entry.position().time()),
+                                        ChronoUnit.MICROS)))
+                        .toList());
+    }
+
+    /** The request names the consumer's serial number, since it may be repeated after another has taken the name. */
+    public CompletableFuture<Boolean> remove(String name) {
+        return ask(ToGateway.ListConsumers::new)
+                .thenCompose(reply -> reply.consumers().stream()
+                        .filter(entry -> entry.name().equals(name))
+                        .findAny()
+                        .map(entry -> ask(number -> new ToGateway.RemoveConsumer(number, name, entry.serial()))
+                                .thenApply(done -> true))
+                        .orElse(CompletableFuture.completedFuture(false)));
+    }
+
+    CompletableFuture<ToProcess.Consumers> ask(IntFunction<ToGateway> message) {
+        return asker.ask(message, ToProcess.Consumers.class);
+    }
+}

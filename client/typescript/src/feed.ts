@@ -1,0 +1,187 @@
+import type { Requests } from './connection/requests.js';
+import { NotRetainedError } from './errors.js';
+import { type FeedCommit, RecordedCommit } from './feed-commit.js';
+import { Reader } from './kernel/reader.js';
+import {
+  type ConsumerEntry,
+  endOfTime,
+  type HistoryPosition,
+  LAST_PART,
+  readPosition,
+  timeOf,
+} from './wire/history.js';
+import { hex } from './wire/id.js';
+import type { Incoming } from './wire/to-process.js';
+
+const QUIET_MS = 1_000;
+
+/** Verdicts and frames wait behind a page, so pages grow only while they arrive quickly. */
+const [LEAST_PAGE_BYTES, MOST_PAGE_BYTES, QUICK_MS] = [16 << 10, 1 << 20, 400];
+
+const POSITION = /^([0-9a-f]{16})-((?:[0-7][0-9a-f]{15}){2}[0-9a-f]{16}[0-7][0-9a-f]{15})$/;
+
+export interface FeedOptions {
+  /** Where the consumer begins if it does not exist yet. The default is the oldest commit from which the history is whole. */
+  readonly start?: 'oldest' | 'now';
+}
+
+export interface FeedBatch {
+  readonly commits: readonly FeedCommit[];
+  /** It lies after all of them. */
+  readonly position: string;
+  /** Whether the feed has now given every commit that was confirmed before it was opened. */
+  readonly isCaughtUp: boolean;
+}
+
+/** A consumer of the history, as the cluster knows it. */
+export interface FeedConsumer {
+  readonly name: string;
+  readonly pattern: string;
+  /** The identity that created it. Only that and admins may use it. */
+  readonly identity: string;
+  /** The latest that it has acknowledged. */
+  readonly position: string;
+  readonly lagMs: number;
+}
+
+const nameOf = (cluster: bigint) => hex(BigInt.asUintN(64, cluster), 16);
+
+export const consumersIn = ({ cluster, time, consumers }: Incoming<'consumers'>): FeedConsumer[] =>
+  consumers.map(({ name, pattern, identity, position: { commit } }) => ({
+    name,
+    pattern,
+    identity,
+    position: `${nameOf(cluster)}-${commit}`,
+    lagMs: Math.max(0, time - timeOf(commit)) / 1000,
+  }));
+
+/**
+ * A named consumer's way through the cluster's history. It gives every commit to the shares of a pattern, whole and in order, and never
+ * leaves one out in silence. It holds nothing open. A position is the same text as in Java, and those of one cluster sort as their commits do.
+ */
+export class Feed implements AsyncIterable<FeedBatch> {
+  readonly #requests: Requests;
+  readonly #deadlineMs: number;
+  readonly #cluster: string;
+  readonly #consumer: ConsumerEntry;
+  readonly #presentAtOpening: string;
+  #delivered: string;
+  #received: HistoryPosition;
+  /** The commit within which the last page ended. */
+  #unfinished: RecordedCommit | undefined;
+  #pageBytes = LEAST_PAGE_BYTES;
+  #isReading = false;
+
+  /** @internal */
+  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>) {
+    this.#requests = requests;
+    this.#deadlineMs = deadlineMs;
+    this.#cluster = nameOf(opened.cluster);
+    this.#consumer = opened.consumers[0]!;
+    this.#presentAtOpening = endOfTime(opened.time);
+    this.#received = this.#consumer.position;
+    this.#delivered = this.#received.commit;
+  }
+
+  /** The position after the last batch. */
+  get position(): string {
+    return `${this.#cluster}-${this.#delivered}`;
+  }
+
+  /**
+   * Resolves to the next commits. If there are none for about a second, the batch is empty. Keep its position like any other, or a consumer
+   * of quiet shares would fall behind the retention. It rejects with a `NotRetainedError` if the history after the position is gone, and
+   * with a `RefusedError` if the cluster has not answered by the deadline. The feed is then where it was, and may be asked again.
+   */
+  async next(): Promise<FeedBatch> {
+    this.#requireNoRead();
+    this.#isReading = true;
+    try {
+      const [untilMs, wasCaughtUp] = [performance.now() + QUIET_MS, this.#delivered >= this.#presentAtOpening];
+      for (;;) {
+        const commits = this.#take(await this.#askForPage());
+        const isCaughtUp = this.#delivered >= this.#presentAtOpening;
+        if (commits.length > 0 || isCaughtUp !== wasCaughtUp || performance.now() >= untilMs) {
+          return { commits, position: this.position, isCaughtUp };
+        }
+      }
+    } finally {
+      this.#isReading = false;
+    }
+  }
+
+  async *[Symbol.asyncIterator](): AsyncIterator<FeedBatch> {
+    for (;;) yield await this.next();
+  }
+
+  /** Has the cluster keep the position, unless it keeps a later one. Its warnings go by this, even if you keep positions yourself. */
+  async acknowledge(position: string): Promise<void> {
+    const { name: consumer, serial } = this.#consumer;
+    await this.#requests.ask(
+      { kind: 'keepPosition', consumer, serial, position: this.#parse(position) },
+      this.#deadlineMs,
+    );
+  }
+
+  /** Goes on after the position, which may be earlier or later than the present one. */
+  seek(position: string): void {
+    this.#requireNoRead();
+    this.#received = this.#parse(position);
+    this.#delivered = this.#received.commit;
+    this.#unfinished = undefined;
+  }
+
+  /** Goes on with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. */
+  seekAfter(time: number): void {
+    if (!Number.isSafeInteger(time) || time < 0) throw new RangeError(`${time} is no cluster time.`);
+    this.seek(`${this.#cluster}-${endOfTime(time)}`);
+  }
+
+  #requireNoRead(): void {
+    if (this.#isReading) throw new TypeError("Await the feed's next() before you call it again, or seek.");
+  }
+
+  #parse(position: string): HistoryPosition {
+    const [, cluster, commit] = POSITION.exec(position) ?? [];
+    if (!commit) {
+      throw new TypeError(
+        `'${position}' is not the position of a feed, which has 81 characters. Check how it was stored.`,
+      );
+    }
+    if (cluster !== this.#cluster) {
+      throw new RangeError(
+        `The position is from cluster ${cluster}, and this is cluster ${this.#cluster}. A cluster that was restored or recovered has ` +
+          'none of the earlier history. Copy the shares afresh, and go on from there.',
+      );
+    }
+    return { commit, part: LAST_PART };
+  }
+
+  async #askForPage(): Promise<Incoming<'feedPage'>> {
+    const [{ name, pattern }, maxBytes, startMs] = [this.#consumer, this.#pageBytes, performance.now()];
+    this.#pageBytes = Math.max(LEAST_PAGE_BYTES, maxBytes / 4);
+    const reply = await this.#requests.ask(
+      { kind: 'readFeed', pattern, after: this.#received, maxBytes },
+      this.#deadlineMs,
+    );
+    if (performance.now() - startMs < QUICK_MS) this.#pageBytes = Math.min(MOST_PAGE_BYTES, 2 * maxBytes);
+    if (reply.kind === 'feedPage') return reply;
+    throw new NotRetainedError(name, `${this.#cluster}-${endOfTime(reply.wholeAfter)}`);
+  }
+
+  #take({ through, names, records }: Incoming<'feedPage'>): FeedCommit[] {
+    const commits = this.#unfinished ? [this.#unfinished] : [];
+    for (const input = new Reader(records); input.hasMore;) {
+      const record = new Reader(input.raw(input.raw(4).reduce((length, byte) => length * 256 + byte)));
+      const { commit } = readPosition(record);
+      if (commits.at(-1)?.place !== commit) commits.push(new RecordedCommit(this.#cluster, commit));
+      commits.at(-1)!.add(record, names);
+    }
+    const isWithinCommit = through.part !== LAST_PART;
+    this.#unfinished = isWithinCommit && commits.at(-1)?.place === through.commit ? commits.pop() : undefined;
+    this.#received = through;
+    const whole = isWithinCommit ? endOfTime(timeOf(through.commit) - 1) : through.commit;
+    this.#delivered = [this.#delivered, whole, commits.at(-1)?.place ?? ''].sort().at(-1)!;
+    return commits.map((commit) => commit.finish());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.hawser.kernel.history;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+
+/**
+ * A consumer as the cluster keeps it.
+ *
+ * @param serial tells it from an earlier consumer of the same name
+ * @param owner the number of the identity that created it
+ * @param identity that identity's name
+ * @param position it has acknowledged every commit up to here
+ */
+public record ConsumerEntry(
+        String name, long serial, String pattern, long owner, String identity, HistoryPosition position) {
+    /** The most consumers that a cluster keeps. The log relies on this limit, and on the next. */
+    public static final int MAX_COUNT = 1_000;
+
+    /** The most that one identity may have, unless it is an admin. */
+    public static final int MAX_COUNT_PER_OWNER = 100;
+
+    public ConsumerEntry at(HistoryPosition next) {
+        return new ConsumerEntry(name, serial, pattern, owner, identity, next);
+    }
+
+    public void write(ByteWriter out) {
+        out.writeString(name).writeVarint(serial).writeString(pattern);
+        position.write(out.writeVarint(owner).writeString(identity));
+    }
+
+    public static ConsumerEntry read(ByteReader in) {
+        return new ConsumerEntry(
+                in.readString(),
+                in.readVarint(),
+                in.readString(),
+                in.readVarint(),
+                in.readString(),
+                HistoryPosition.read(in));
+    }
+}

@@ -1,0 +1,133 @@
+package dev.hawser.examples.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.TransactionOptions;
+import dev.hawser.launch.ChildJvm;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the mirror as a process of its own, against a real PostgreSQL. */
+@Timeout(180)
+class MirrorTest {
+    /** Debian's script makes a database for as long as a command runs. */
+    private static final Path VIRTUAL_ENVIRONMENT = Path.of("/usr/bin/pg_virtualenv");
+
+    @Test
+    void everyMoveGetsOneRowThoughTheMirrorItsDatabaseSessionAndEachServerAreKilled(@TempDir Path folder)
+            throws Exception {
+        assumeTrue(Files.exists(VIRTUAL_ENVIRONMENT), "It needs Debian's package postgresql.");
+        Process postgres = new ProcessBuilder(
+                        VIRTUAL_ENVIRONMENT.toString(),
+                        "-t",
+                        "sh",
+                        "-c",
+                        "echo \"jdbc:postgresql://localhost:$PGPORT/postgres?user=$PGUSER&password=$PGPASSWORD\"; cat")
+                .redirectErrorStream(true)
+                .start();
+        String url = postgres.inputReader()
+                .lines()
+                .filter(line -> line.startsWith("jdbc:"))
+                .findFirst()
+                .orElseThrow();
+        List<Process> mirrors = new ArrayList<>();
+        var isMoving = new AtomicBoolean(true);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(3).groups(2));
+                Hawser planner =
+                        cluster.builder().deadline(Duration.ofSeconds(60)).connect();
+                Connection database = DriverManager.getConnection(url);
+                Statement sql = database.createStatement()) {
+            ChildJvm mirror =
+                    ChildJvm.of(Mirror.class, cluster.addresses(), url).logTo(folder.resolve("mirror.log"));
+            CompletableFuture<List<String>> moves =
+                    CompletableFuture.supplyAsync(() -> move(planner, isMoving), task -> new Thread(task).start());
+            for (int server = 1; server <= 3; server++) {
+                awaitRows(rows(sql).size() + 20, sql, mirror, mirrors);
+                cluster.crashServer(server);
+                awaitRows(rows(sql).size() + 50, sql, mirror, mirrors);
+                if (server == 2) {
+                    sql.execute(
+                            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()");
+                } else {
+                    mirrors.get(mirrors.size() - 1).destroyForcibly();
+                }
+                cluster.startServer(server);
+                cluster.awaitReady();
+            }
+            isMoving.set(false);
+            awaitRows(moves.get().size(), sql, mirror, mirrors);
+
+            assertThat(mirrors).hasSizeGreaterThanOrEqualTo(4);
+            assertThat(rows(sql)).isEqualTo(moves.get());
+        } finally {
+            mirrors.forEach(Process::destroyForcibly);
+            postgres.getOutputStream().close();
+            postgres.waitFor();
+        }
+    }
+
+    /** Moves one container to and fro between two groups, and returns the rows that this should give. */
+    private static List<String> move(Hawser planner, AtomicBoolean isMoving) {
+        List<Share> blocks = planner.create(List.of("yard/0", "yard/1"));
+        List<String> expected = new ArrayList<>();
+        String last = null;
+        for (int step = 0; isMoving.get(); step++) {
+            SharedMap<String, Mirror.Container> from =
+                    blocks.get((step + 1) % 2).map("slots", Mirror.Container.class);
+            SharedMap<String, Mirror.Container> to = blocks.get(step % 2).map("slots", Mirror.Container.class);
+            String fromSlot = "r" + (step - 1);
+            String toSlot = "r" + step;
+            Outcome<?> outcome = planner.runAsync(TransactionOptions.DEFAULT, tx -> {
+                        from.delete(tx, fromSlot);
+                        to.put(tx, toSlot, new Mirror.Container("MSKU1"));
+                    })
+                    .join();
+            assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+            String next = "yard/" + step % 2 + ":" + toSlot;
+            expected.add("MSKU1 " + last + " " + next);
+            last = next;
+        }
+        return expected;
+    }
+
+    /** Plays the supervisor meanwhile. */
+    private static void awaitRows(int count, Statement sql, ChildJvm mirror, List<Process> started) throws Exception {
+        while (rows(sql).size() < count) {
+            if (started.stream().noneMatch(Process::isAlive)) {
+                started.add(mirror.start());
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    private static List<String> rows(Statement sql) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        if (sql.executeQuery("SELECT FROM pg_tables WHERE tablename = 'moves'").next()) {
+            ResultSet found = sql.executeQuery("SELECT container, from_slot, to_slot FROM moves ORDER BY serial");
+            while (found.next()) {
+                rows.add(found.getString(1) + " " + found.getString(2) + " " + found.getString(3));
+            }
+        }
+        return rows;
+    }
+}

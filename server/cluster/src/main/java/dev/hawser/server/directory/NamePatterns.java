@@ -1,0 +1,27 @@
+package dev.hawser.server.directory;
+
+/** A pattern is a share's name in which each {@code *} stands for any run of characters, slashes included. */
+public final class NamePatterns {
+    private NamePatterns() {}
+
+    public static boolean matches(String pattern, String name) {
+        String[] pieces = pattern.split("\\*", -1);
+        if (pieces.length == 1) {
+            return name.equals(pattern);
+        }
+        if (!name.startsWith(pieces[0])) {
+            return false;
+        }
+        // Taking each piece at its first occurrence leaves the most room for the rest, so nothing is tried twice.
+        int position = pieces[0].length();
+        for (int piece = 1; piece < pieces.length - 1; piece++) {
+            int found = name.indexOf(pieces[piece], position);
+            if (found < 0) {
+                return false;
+            }
+            position = found + pieces[piece].length();
+        }
+        String ending = pieces[pieces.length - 1];
+        return name.length() - position >= ending.length() && name.endsWith(ending);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ConsumerEntry;
+
+/**
+ * A change to a consumer, as a gateway asks for it and group 1 logs it. It is safe to repeat.
+ *
+ * @param entry has the owner that asks, and whichever other fields the kind of change needs
+ * @param byAdmin whether it may concern another identity's consumer
+ */
+public record ConsumerChange(Kind kind, ConsumerEntry entry, boolean byAdmin) {
+    /** What happens to the consumer. */
+    public enum Kind {
+        CREATE,
+        KEEP_POSITION,
+        REMOVE
+    }
+
+    public void write(ByteWriter out) {
+        entry.write(out.writeEnum(kind));
+        out.writeBoolean(byAdmin);
+    }
+
+    public static ConsumerChange read(ByteReader in) {
+        return new ConsumerChange(in.readEnum(Kind.values()), ConsumerEntry.read(in), in.readBoolean());
+    }
+}

@@ -1,0 +1,37 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Merges;
+import dev.hawser.server.directory.ServerEntry;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the stores to ask for a group's history. */
+public final class HistorySources {
+    private HistorySources() {}
+
+    /** Returns the stores that are up: the group's followers, then its leader, and then the others, which may once have held it. */
+    public static List<Integer> of(int group, @Nullable Layout layout, Paths paths) {
+        if (layout == null) {
+            return List.of();
+        }
+        List<Integer> holders = holdersOf(group, layout);
+        Paths.Leader leader = paths.leaderOf(group);
+        return layout.members().stream()
+                .filter(server -> server.member().store() && paths.isUp(server.id()))
+                .map(ServerEntry::id)
+                .sorted(Comparator.<Integer, Boolean>comparing(store -> !holders.contains(store))
+                        .thenComparing(store -> leader != null && leader.server() == store)
+                        .thenComparing(store -> store < paths.self()))
+                .toList();
+    }
+
+    /** Returns the stores whose part it is to keep the group's history. */
+    public static List<Integer> holdersOf(int group, Layout layout) {
+        return group <= layout.highestGroup()
+                ? layout.group(layout.isRetired(group) ? Merges.SURVIVOR : group)
+                        .holders()
+                : List.of();
+    }
+}

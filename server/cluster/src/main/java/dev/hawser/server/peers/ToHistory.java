@@ -1,0 +1,114 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.world.Mailbox;
+import java.util.List;
+
+/** What goes to a store's history, and what comes back to a gateway or a store that has asked. */
+public sealed interface ToHistory extends Message {
+    static Mailbox ofStore(int server) {
+        return new Mailbox(server, Mailbox.Kind.HISTORY, 0);
+    }
+
+    static Mailbox ofLane(int server, int lane) {
+        return new Mailbox(server, Mailbox.Kind.HISTORY, lane + 1);
+    }
+
+    /** Asks for a page of one group. If nothing is new, the store waits a moment, and then sends a page that reaches no further. */
+    record Read(int lane, long request, int group, String pattern, HistoryPosition after, int maxBytes)
+            implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(1).writeVarint(lane).writeLong(request).writeVarint(group);
+            after.write(out.writeString(pattern));
+            out.writeVarint(maxBytes);
+        }
+    }
+
+    /**
+     * Answers {@code Read}.
+     *
+     * @param expectedGroups if the group is the first, none beyond this number has a commit within the page
+     * @param endTime the last time of a retired group, and otherwise the highest of all
+     */
+    record Page(long request, int expectedGroups, long endTime, HistoryPage page) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            page.write(out.writeByte(2)
+                    .writeLong(request)
+                    .writeVarint(expectedGroups)
+                    .writeVarint(endTime));
+        }
+    }
+
+    /** Says that the store lacks what follows the position. Its history is whole after the time, which is the highest if it has none. */
+    record Lacking(long request, long wholeAfter) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(3).writeLong(request).writeVarint(wholeAfter);
+        }
+    }
+
+    /** Asks another store for the first blocks that it has between two sequence numbers. */
+    record AskBlocks(long request, int group, long after, long through, int maxBytes) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(4)
+                    .writeLong(request)
+                    .writeVarint(group)
+                    .writeVarint(after)
+                    .writeVarint(through)
+                    .writeVarint(maxBytes);
+        }
+    }
+
+    record Blocks(long request, Slice blocks) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(5).writeLong(request).writeSlice(blocks);
+        }
+    }
+
+    /**
+     * Answers {@code ToGroup.AskConsumers}.
+     *
+     * @param last whatever reaches the group from now on gets a later time
+     * @param highest no commit or proposal of the group has a later time so far
+     */
+    record Consumers(long request, long last, long highest, List<ConsumerEntry> consumers) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(6).writeLong(request).writeVarint(last).writeVarint(highest);
+            out.writeList(consumers, ConsumerEntry::write);
+        }
+    }
+
+    long request();
+
+    static ToHistory read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case 1 ->
+                new Read(
+                        in.readInt(),
+                        in.readLong(),
+                        in.readInt(),
+                        in.readString(),
+                        HistoryPosition.read(in),
+                        in.readInt());
+            case 2 -> new Page(in.readLong(), in.readInt(), in.readVarint(), HistoryPage.read(in));
+            case 3 -> new Lacking(in.readLong(), in.readVarint());
+            case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
+            case 5 -> new Blocks(in.readLong(), in.readSlice());
+            case 6 -> new Consumers(in.readLong(), in.readVarint(), in.readVarint(), in.readList(ConsumerEntry::read));
+            default -> throw new MalformedException("unknown kind of message about the history: " + kind);
+        };
+    }
+}

@@ -1,0 +1,211 @@
+package dev.hawser.server.gateway.history;
+
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Shares;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ConsumerChange;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out one request of a consumer, for an identity. */
+public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProcess> answer) {
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}._/-]{1,100}");
+
+    public void take(ToGateway.FeedRequest request) {
+        Layout layout = exchange.catalog.layout();
+        Problem problem = problemWith(request);
+        if (problem != null) {
+            answer.fail(problem);
+        } else if (layout == null || exchange.catalog.awaitsRestore()) {
+            fail(Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
+        } else if (request instanceof ToGateway.ReadFeed read) {
+            Pages.read(exchange, layout, read, answer);
+        } else if (request instanceof ToGateway.OpenFeed open) {
+            open(open, layout);
+        } else if (request instanceof ToGateway.KeepPosition keep) {
+            change(
+                    ConsumerChange.Kind.KEEP_POSITION,
+                    entry(keep.consumer(), keep.serial(), "", keep.position()),
+                    found -> {
+                        if (found.consumers().stream().anyMatch(kept -> kept.serial() == keep.serial())) {
+                            reply(request, found.highest(), found.consumers());
+                        } else {
+                            fail(Problem.Code.INVALID, "the consumer '%s' has been removed".formatted(keep.consumer()));
+                        }
+                    });
+        } else if (request instanceof ToGateway.RemoveConsumer remove) {
+            change(
+                    ConsumerChange.Kind.REMOVE,
+                    entry(remove.consumer(), remove.serial(), "", HistoryPosition.START),
+                    found -> reply(request, found.highest(), found.consumers()));
+        } else {
+            askLeader(
+                    1,
+                    "",
+                    null,
+                    answer.after(all -> reply(
+                            request,
+                            all.highest(),
+                            all.consumers().stream().filter(this::mayUse).toList())));
+        }
+    }
+
+    private @Nullable Problem problemWith(ToGateway.FeedRequest request) {
+        if (request instanceof ToGateway.ReadFeed read) {
+            return either(problemWithPattern(read.pattern()), problemWithPosition(read.after()));
+        } else if (request instanceof ToGateway.OpenFeed open) {
+            return either(problemWithName(open.consumer()), problemWithPattern(open.pattern()));
+        } else if (request instanceof ToGateway.KeepPosition keep) {
+            return either(problemWithName(keep.consumer()), problemWithPosition(keep.position()));
+        }
+        return request instanceof ToGateway.RemoveConsumer remove ? problemWithName(remove.consumer()) : null;
+    }
+
+    private static @Nullable Problem either(@Nullable Problem first, @Nullable Problem second) {
+        return first != null ? first : second;
+    }
+
+    private static @Nullable Problem problemWithName(String name) {
+        return NAME.matcher(name).matches()
+                ? null
+                : new Problem(
+                        Problem.Code.INVALID,
+                        "a consumer's name has 1 to 100 letters, digits, dots, hyphens, underscores or slashes");
+    }
+
+    /**
+     * To leave out the shares that the identity may not read would make a silent gap. So one grant must cover all that the pattern could
+     * ever match, which it does if it matches the pattern itself, stars and all.
+     */
+    private @Nullable Problem problemWithPattern(String pattern) {
+        if (pattern.isEmpty()
+                || pattern.length() > Shares.MAX_NAME_BYTES
+                || pattern.chars().anyMatch(Character::isISOControl)) {
+            return new Problem(
+                    Problem.Code.INVALID,
+                    "a pattern has 1 to %d printable characters, such as 'yard/*'".formatted(Shares.MAX_NAME_BYTES));
+        }
+        return identity.may(Right.READ, pattern)
+                ? null
+                : new Problem(Problem.Code.FORBIDDEN, "the token grants no read right on all of " + pattern);
+    }
+
+    private @Nullable Problem problemWithPosition(HistoryPosition position) {
+        return exchange.routes.isImpossible(position.time())
+                ? new Problem(Problem.Code.INVALID, "the position lies in this cluster's future")
+                : null;
+    }
+
+    private void open(ToGateway.OpenFeed open, Layout layout) {
+        List<Integer> groups = layout.dataGroups();
+        Exchange.<ToHistory.Consumers>askEach(
+                groups, (group, result) -> askLeader(group, open.consumer(), null, result), answer.after(all -> {
+                    long latest = all.stream()
+                            .mapToLong(ToHistory.Consumers::highest)
+                            .max()
+                            .orElseThrow();
+                    LongConsumer createAfter = time -> change(
+                            ConsumerChange.Kind.CREATE,
+                            entry(open.consumer(), 0, open.pattern(), HistoryPosition.after(time)),
+                            found -> replyToOpen(open, latest, found.consumers()));
+                    if (!all.get(0).consumers().isEmpty()) {
+                        replyToOpen(open, latest, all.get(0).consumers());
+                    } else if (open.fromNow()) {
+                        createAfter.accept(all.stream()
+                                .mapToLong(ToHistory.Consumers::last)
+                                .min()
+                                .orElseThrow());
+                    } else {
+                        findOldest(layout, createAfter);
+                    }
+                }));
+    }
+
+    private void findOldest(Layout layout, LongConsumer found) {
+        Pages.read(
+                exchange,
+                layout,
+                new ToGateway.ReadFeed(0, "", HistoryPosition.START, 0),
+                answer.after(
+                        first -> found.accept(first instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0)));
+    }
+
+    private void replyToOpen(ToGateway.OpenFeed open, long time, List<ConsumerEntry> found) {
+        if (found.isEmpty()) {
+            fail(
+                    Problem.Code.INVALID,
+                    "a cluster has at most %d consumers, and an identity %d. See 'hawser consumers', and remove some"
+                            .formatted(ConsumerEntry.MAX_COUNT, ConsumerEntry.MAX_COUNT_PER_OWNER));
+        } else if (mayUse(found.get(0)) && !found.get(0).pattern().equals(open.pattern())) {
+            fail(
+                    Problem.Code.INVALID,
+                    "the consumer '%s' reads '%s', and its position holds only for that. Use another name, or remove it first"
+                            .formatted(open.consumer(), found.get(0).pattern()));
+        } else {
+            reply(open, time, found);
+        }
+    }
+
+    private void reply(ToGateway.FeedRequest request, long time, List<ConsumerEntry> found) {
+        if (found.stream().allMatch(this::mayUse)) {
+            answer.accept(new ToProcess.Consumers(request.request(), exchange.catalog.cluster(), time, found));
+        } else {
+            fail(
+                    Problem.Code.FORBIDDEN,
+                    "the consumer '%s' belongs to another identity. Use another name"
+                            .formatted(found.get(0).name()));
+        }
+    }
+
+    private boolean mayUse(ConsumerEntry consumer) {
+        return identity.isAdmin() || consumer.owner() == identity.owner();
+    }
+
+    private ConsumerEntry entry(String name, long serial, String pattern, HistoryPosition position) {
+        return new ConsumerEntry(name, serial, pattern, identity.owner(), identity.name(), position);
+    }
+
+    private void change(ConsumerChange.Kind kind, ConsumerEntry entry, Consumer<ToHistory.Consumers> next) {
+        askLeader(1, entry.name(), new ConsumerChange(kind, entry, identity.isAdmin()), answer.after(next));
+    }
+
+    private void askLeader(
+            int group, String name, @Nullable ConsumerChange change, Answer<ToHistory.Consumers> result) {
+        Routes routes = exchange.routes;
+        exchange.ask(new Exchange.Question() {
+            @Override
+            public long ask(long request) {
+                routes.send(group, new ToGroup.AskConsumers(routes.lane(), request, name, change));
+                return routes.silence().resendMicros();
+            }
+
+            @Override
+            public boolean take(int server, ToHistory reply) {
+                result.accept((ToHistory.Consumers) reply);
+                return true;
+            }
+
+            @Override
+            public void giveUp() {
+                result.fail(Routes.unavailable(group));
+            }
+        });
+    }
+
+    private void fail(Problem.Code code, String text) {
+        answer.fail(new Problem(code, text));
+    }
+}

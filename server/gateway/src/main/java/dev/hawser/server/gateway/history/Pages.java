@@ -1,0 +1,105 @@
+package dev.hawser.server.gateway.history;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.peers.ToHistory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Makes one page of those of all groups. It reaches only as far as each of them does, so it has every part of its commits, wherever their
+ * shares have been.
+ *
+ * <p><b>Why no group is overlooked.</b> Group 1 logs each growth beforehand, and the new groups start above its time then. So if its page
+ * expects no more groups than were read, no other has a commit within it. Otherwise the directory is asked how many there are, and starts
+ * all later ones above the page.
+ */
+final class Pages {
+    private Pages() {}
+
+    /** Answers with {@code FeedPage} or {@code NotRetained}. */
+    static void read(Exchange exchange, Layout layout, ToGateway.ReadFeed read, Answer<ToProcess> answer) {
+        List<Integer> groups = IntStream.rangeClosed(1, layout.highestGroup())
+                .filter(group -> read.after().time() <= exchange.endTimes.getOrDefault(group, Long.MAX_VALUE))
+                .boxed()
+                .toList();
+        int maxBytes = Math.min(read.maxBytes(), HistoryPage.MAX_BYTES);
+        var ofEach = new ToGateway.ReadFeed(0, read.pattern(), read.after(), maxBytes / groups.size());
+        Exchange.<ToHistory>askEach(
+                groups,
+                (group, result) -> exchange.ask(new GroupRead(exchange, ofEach, group, layout, result)),
+                answer.after(results -> {
+                    List<ToHistory.Page> pages = new ArrayList<>();
+                    long wholeAfter = 0;
+                    for (ToHistory result : results) {
+                        if (result instanceof ToHistory.Lacking lacking) {
+                            wholeAfter = Math.max(wholeAfter, lacking.wholeAfter());
+                        } else {
+                            pages.add((ToHistory.Page) result);
+                        }
+                    }
+                    if (pages.size() < groups.size()) {
+                        answer.accept(new ToProcess.NotRetained(read.request(), wholeAfter));
+                        return;
+                    }
+                    var reply = new ToProcess.FeedPage(
+                            read.request(),
+                            merge(pages.stream().map(ToHistory.Page::page).toList(), maxBytes));
+                    if (pages.get(0).expectedGroups() <= layout.highestGroup()) {
+                        answer.accept(reply);
+                        return;
+                    }
+                    exchange.catalog.fence(
+                            new TxId(0, 0, reply.page().through().time()),
+                            exchange.routes.loop(),
+                            answer.after(count -> {
+                                if (count <= layout.highestGroup()) {
+                                    answer.accept(reply);
+                                } else {
+                                    answer.fail(new Problem(Problem.Code.UNAVAILABLE, "groups have just been added"));
+                                }
+                            }));
+                }));
+    }
+
+    private static HistoryPage merge(List<HistoryPage> pages, int maxBytes) {
+        if (pages.size() == 1) {
+            return pages.get(0);
+        }
+        HistoryPosition through = HistoryPosition.END;
+        NavigableMap<Integer, String> names = new TreeMap<>();
+        List<HistoryRecord> records = new ArrayList<>();
+        for (HistoryPage page : pages) {
+            through = through.min(page.through());
+            names.putAll(page.names());
+            records.addAll(HistoryRecord.readAll(page.records()));
+        }
+        records.sort(Comparator.comparing(HistoryRecord::position));
+        var out = new ByteWriter();
+        for (HistoryRecord record : records) {
+            if (record.position().isAfter(through)) {
+                break;
+            }
+            out.writeRaw(
+                    record.bytes().array(),
+                    record.bytes().offset(),
+                    record.bytes().length());
+            if (out.size() >= maxBytes) {
+                through = record.position();
+            }
+        }
+        return new HistoryPage(through, names, out.toSlice());
+    }
+}

@@ -1,0 +1,316 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one server has of one group's history: segments that never overlap, perhaps with holes between them. */
+final class GroupHistory {
+    private static final int WRITE_BYTES = 256 << 10;
+
+    /** Segments with no hole between them. They hold every commit after the floor, up to the settled time. */
+    record Run(List<Segment> segments, long after, long through, long floor, long settled, int expectedGroups) {}
+
+    /** The blocks after one sequence number, through another. */
+    record Hole(long after, long through) {}
+
+    final int group;
+
+    /** How many replicas on this server answer for it. Without one, it is only kept until its time is up. */
+    int keepers;
+
+    private final Disk disk;
+    private final HistorySettings settings;
+
+    /** By the sequence number before each. */
+    private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+
+    /** The latest batches, if they hold nothing. They are written only when something follows, so an idle group fills no disk. */
+    private @Nullable Summary idle;
+
+    /** What has been given up for its age or size is not fetched again. */
+    private long trimmedThrough;
+
+    private long appliedThrough;
+
+    /** For a retired group, this stands for all time after its last batch. */
+    private @Nullable Summary afterEnd;
+
+    GroupHistory(int group, Disk disk, HistorySettings settings) {
+        this.group = group;
+        this.disk = disk;
+        this.settings = settings;
+    }
+
+    /** Takes the files of an earlier run, in the order of their names. A crash can bring back one that was deleted and replaced. */
+    void load(String name) throws IOException {
+        Segment segment = Segment.load(disk, name);
+        if (segment == null || segment.summary().after() < writtenThrough()) {
+            disk.delete(name);
+        } else {
+            segments.put(segment.summary().after(), segment);
+        }
+    }
+
+    Collection<Segment> segments() {
+        return segments.values();
+    }
+
+    /** Takes blocks in their order, from the replica or from another store, and keeps those that it lacks. */
+    void add(List<Block> blocks) throws IOException {
+        List<Block> next = new ArrayList<>();
+        for (Block block : blocks) {
+            Summary summary = block.summary();
+            Summary waiting = idle;
+            if (summary.after() < (waiting == null ? writtenThrough() : waiting.through())) {
+                fitIntoHoles(block, next);
+            } else if (waiting != null && summary.isEmpty() && summary.after() == waiting.through()) {
+                idle = waiting.plus(summary);
+            } else {
+                takeIdle(next);
+                if (summary.isEmpty()) {
+                    idle = summary;
+                } else {
+                    next.add(block);
+                }
+            }
+        }
+        write(next);
+    }
+
+    private void fitIntoHoles(Block block, List<Block> next) {
+        Summary summary = block.summary();
+        Map.Entry<Long, Segment> before = segments.floorEntry(summary.after());
+        long from = Math.max(
+                trimmedThrough, before == null ? 0 : before.getValue().summary().through());
+        for (Segment later : segments.subMap(summary.after(), false, summary.through(), false)
+                .values()) {
+            fit(block, from, later.summary().after(), next);
+            from = later.summary().through();
+        }
+        fit(block, from, idle == null ? Long.MAX_VALUE : idle.after(), next);
+    }
+
+    private static void fit(Block block, long from, long to, List<Block> next) {
+        Summary summary = block.summary();
+        if (summary.after() >= from && summary.through() <= to) {
+            next.add(block);
+        } else if (summary.isEmpty() && Math.max(summary.after(), from) < Math.min(summary.through(), to)) {
+            next.add(new Block(summary.within(from, to)));
+        }
+    }
+
+    /** Notes how far the replica has got, whether or not its blocks could be kept. */
+    void noteApplied(Summary last) {
+        appliedThrough = last.through();
+        if (last.through() > (idle == null ? writtenThrough() : idle.through())) {
+            idle = last.end();
+        }
+    }
+
+    /** Tells whether the replica has yet to replay its log as far as the last hole, and so may fill it. */
+    boolean awaitsReplay() {
+        return afterEnd == null && (appliedThrough == 0 || runs().stream().anyMatch(run -> run.after > appliedThrough));
+    }
+
+    void endAt(long sequence, long time) {
+        afterEnd = new Summary(
+                sequence,
+                sequence,
+                time,
+                Long.MAX_VALUE,
+                0,
+                0,
+                HistoryPosition.END,
+                HistoryPosition.START,
+                new TreeMap<>());
+    }
+
+    long endTime() {
+        return afterEnd == null ? Long.MAX_VALUE : afterEnd.floor();
+    }
+
+    /** Makes all that it has been given durable. */
+    void sync() throws IOException {
+        writeIdle();
+
+        for (Segment segment : segments.values()) {
+            segment.sync();
+        }
+        disk.syncFolder();
+    }
+
+    private void writeIdle() throws IOException {
+        List<Block> next = new ArrayList<>();
+        takeIdle(next);
+        write(next);
+    }
+
+    private void takeIdle(List<Block> next) {
+        if (idle != null && idle.after() < idle.through()) {
+            next.add(new Block(idle));
+        }
+        idle = null;
+    }
+
+    private void write(List<Block> blocks) throws IOException {
+        int end = 0;
+        while (end < blocks.size()) {
+            int start = end;
+            int bytes = 0;
+            do {
+                bytes += blocks.get(end++).records().length();
+            } while (end < blocks.size()
+                    && bytes < WRITE_BYTES
+                    && blocks.get(end).summary().after()
+                            == blocks.get(end - 1).summary().through());
+            Segment segment = segmentFor(blocks.get(start).summary());
+            segment.append(blocks.subList(start, end));
+            segments.put(segment.summary().after(), segment);
+            segment.syncIfDue();
+        }
+    }
+
+    private Segment segmentFor(Summary next) throws IOException {
+        Map.Entry<Long, Segment> entry = segments.floorEntry(next.after());
+        if (entry != null && !entry.getValue().isFinished()) {
+            Segment before = entry.getValue();
+            if (before.takesMore()
+                    && before.summary().through() == next.after()
+                    && before.bytes() < settings.segmentBytes()
+                    && next.endTime() - before.summary().floor() < settings.segmentMicros()) {
+                return before;
+            }
+            before.finish();
+        }
+        return Segment.startingWith(disk, group, next);
+    }
+
+    private long writtenThrough() {
+        return segments.isEmpty()
+                ? trimmedThrough
+                : segments.lastEntry().getValue().summary().through();
+    }
+
+    @Nullable
+    Segment oldest() {
+        return segments.isEmpty() ? null : segments.firstEntry().getValue();
+    }
+
+    void dropOldest() throws IOException {
+        Segment oldest = Objects.requireNonNull(oldest());
+        oldest.delete();
+        segments.pollFirstEntry();
+        trimmedThrough = oldest.summary().through();
+    }
+
+    void wantAllAgain() {
+        trimmedThrough = 0;
+    }
+
+    /** Keeps what lies before the damage, if the segment is one of its own. The rest becomes a hole. */
+    void salvage(Segment damaged) throws IOException {
+        long after = damaged.summary().after();
+        if (segments.remove(after, damaged)) {
+            Segment rest = damaged.salvage();
+            if (rest != null
+                    && rest.summary().after() == after
+                    && rest.summary().through() <= damaged.summary().through()) {
+                segments.put(after, rest);
+            } else {
+                damaged.delete();
+            }
+        }
+    }
+
+    /** Returns the runs, the oldest first. */
+    List<Run> runs() {
+        List<Run> runs = new ArrayList<>();
+        segments.values()
+                .forEach(segment -> extend(runs, segment.summary()).segments.add(segment));
+        if (idle != null) {
+            extend(runs, idle);
+        }
+        if (afterEnd != null) {
+            extend(runs, afterEnd);
+        }
+        return runs;
+    }
+
+    private static Run extend(List<Run> runs, Summary next) {
+        int last = runs.size() - 1;
+        Run before = last >= 0 && runs.get(last).through == next.after()
+                ? runs.remove(last)
+                : new Run(new ArrayList<>(), next.after(), 0, next.floor(), 0, 0);
+        var run = new Run(
+                before.segments,
+                before.after,
+                next.through(),
+                before.floor,
+                Math.max(before.settled, next.settled()),
+                Math.max(before.expectedGroups, next.expectedGroups()));
+        runs.add(run);
+        return run;
+    }
+
+    /** Returns the time after which it has no hole, or the highest of all if it has nothing. */
+    long wholeAfter() {
+        List<Run> runs = runs();
+        return runs.isEmpty() ? Long.MAX_VALUE : runs.get(runs.size() - 1).floor;
+    }
+
+    /** Returns what other stores may have and this one lacks, the latest first. */
+    List<Hole> holes() {
+        List<Hole> holes = new ArrayList<>();
+        long after = trimmedThrough;
+        for (Run run : runs()) {
+            if (run.after > after && run.floor > 0) {
+                holes.add(0, new Hole(after, run.after));
+            }
+            after = run.through;
+        }
+        return holes;
+    }
+
+    /** Returns the first of its blocks that lie in another store's hole, encoded. */
+    Slice blocksIn(Hole hole, int maxBytes) throws IOException {
+        var out = new ByteWriter();
+        Predicate<Summary> isWanted =
+                summary -> summary.through() > hole.after && summary.after() < hole.through && out.size() < maxBytes;
+        for (Segment segment : segments.values()) {
+            for (Segment.Extent extent :
+                    isWanted.test(segment.summary()) ? segment.extents() : List.<Segment.Extent>of()) {
+                if (isWanted.test(extent.summary())) {
+                    segment.read(extent).stream()
+                            .filter(block -> isWanted.test(block.summary()))
+                            .forEach(block -> block.write(out));
+                }
+            }
+        }
+        if (idle != null && idle.after() < idle.through() && isWanted.test(idle)) {
+            new Block(idle).write(out);
+        }
+        return out.toSlice();
+    }
+
+    /** Returns the name of a share that has left the group, if that lies in what it has. */
+    @Nullable
+    String nameOf(int share) {
+        return segments.values().stream()
+                .map(segment -> segment.summary().names().get(share))
+                .filter(Objects::nonNull)
+                .findAny()
+                .orElse(null);
+    }
+}

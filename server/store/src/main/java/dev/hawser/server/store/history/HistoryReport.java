@@ -1,0 +1,28 @@
+package dev.hawser.server.store.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store says of its history.
+ *
+ * @param wholeMicros how far back it has every commit of the groups that it holds
+ * @param fetching whether it has yet to fetch some from other stores, which should stay until then
+ * @param shortage why it keeps less than it is set to, if it does
+ * @param consumers empty unless it holds group 1
+ */
+public record HistoryReport(
+        long bytes,
+        long wholeMicros,
+        boolean fetching,
+        @Nullable String shortage,
+        List<ConsumerLag> consumers) {
+    public static final HistoryReport NONE = new HistoryReport(0, 0, false, null, List.of());
+
+    /**
+     * How far a consumer's acknowledged position is behind.
+     *
+     * @param retentionUsed the part of the retention's time or size that this takes, whichever is more. At 1 the position is lost here
+     */
+    public record ConsumerLag(String name, String pattern, long lagMicros, double retentionUsed) {}
+}

@@ -1,0 +1,402 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.replication.world.Disk;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.HistorySources;
+import dev.hawser.server.peers.Paths;
+import dev.hawser.server.peers.ToHistory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store's history of all its groups. The files belong to one loop that may block, and another carries the messages. No replica ever waits
+ * for either: what the disk cannot take in time is dropped, and fetched from another store later.
+ *
+ * <p>The files need no sync for a commit, because a restart replays the log since the last checkpoint, which makes the same blocks again.
+ * So only a checkpoint waits for them. They outlive the replica, whose successor may not have fetched them yet.
+ */
+public final class HistoryService {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
+
+    private static final int WRITES_PER_TICK = 10;
+    private static final int REPORT_TICKS = 10;
+    private static final int SCRUBBED_BYTES_PER_TICK = 32 << 10;
+    private static final int TROUBLE_TICKS = 300;
+    private static final int MAX_REQUESTS = 2 * ConsumerEntry.MAX_COUNT;
+    private static final int HELD_BYTES_PER_BLOCK = 400;
+
+    /** However small the heap, it takes a commit that replaces a few of the largest objects. */
+    private static final int LEAST_BATCH_BYTES = 8 << 20;
+
+    private record Batch(int group, List<Block> blocks, long countedBytes) {}
+
+    private record Waiting(int server, ToHistory.Read read, long untilMicros) {}
+
+    private interface Work {
+        void run() throws IOException;
+    }
+
+    private final HistorySettings settings;
+    private final Disk disk;
+    private final Loop loop;
+    private final Loop messages;
+    private final Courier courier;
+    private final Silence silence;
+    private final Catalog catalog;
+    private final long maxQueuedBytes;
+    private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicBoolean writeScheduled = new AtomicBoolean();
+    private final AtomicInteger requests = new AtomicInteger();
+
+    /** The groups whose replicas have a new state, until a tick has seen a batch of that. Only then is it known what they lack. */
+    private final Map<Integer, AtomicBoolean> unexamined = new ConcurrentSkipListMap<>();
+
+    private final Map<Integer, GroupHistory> groups = new TreeMap<>();
+
+    private final List<Waiting> waiting = new ArrayList<>();
+    private final Retention retention;
+    private final Backfill backfill;
+    private long ticks;
+    private long scrubAtTick;
+    private long scrubbed;
+    private long troubleUntilTick;
+    private @Nullable String trouble;
+    private boolean closed;
+
+    /** If so, the log has likely failed too, and the restart that mends it will replay what is missing. Nobody is told that it is lost. */
+    private boolean hasFailedSinceSync;
+
+    private final AtomicReference<String> whyDropped = new AtomicReference<>("");
+    private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
+    private volatile HistoryReport report = HistoryReport.NONE;
+
+    /** Reads the disk, which blocks. */
+    public HistoryService(
+            HistorySettings settings,
+            long maxQueuedBytes,
+            Disk disk,
+            Loop loop,
+            Loop messages,
+            Paths paths,
+            ClusterClock clock,
+            Catalog catalog)
+            throws IOException {
+        this.settings = settings;
+        this.disk = disk;
+        this.loop = loop;
+        this.messages = messages;
+        this.catalog = catalog;
+        silence = paths.silence();
+        courier = new Courier(paths, messages, clock);
+        this.maxQueuedBytes = maxQueuedBytes;
+        retention = new Retention(groups.values(), disk, settings, clock, loop);
+        backfill = new Backfill(
+                groups.values(),
+                retention,
+                loop,
+                group -> HistorySources.of(group, catalog.layout(), paths).stream()
+                        .filter(store -> store != paths.self())
+                        .toList(),
+                this::send);
+        for (String name : disk.list()) {
+            Matcher parts = Segment.NAME.matcher(name);
+            if (parts.matches()) {
+                attempt(() -> historyOf(Integer.parseInt(parts.group(1))).load(name));
+            }
+        }
+    }
+
+    public void start() {
+        messages.execute(() -> courier.open(Mailbox.Kind.HISTORY, 0, ToHistory::read, this::receive));
+        loop.execute(() -> loop.every(silence.tickMicros(), () -> attempt(this::tick)));
+    }
+
+    /** Completes once it touches the disk no more. What it has not written is still in the log. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.runAsync(() -> closed = true, loop);
+    }
+
+    /** Any thread may ask. */
+    public HistoryReport report() {
+        return report;
+    }
+
+    /** Tells whether nothing is left to fetch from the stores that are up. Any thread may ask. */
+    public boolean hasAllThatOthersHave() {
+        return unexamined.isEmpty() && !report.fetching();
+    }
+
+    /** Returns the history of a replica that is starting. It is used on that replica's loop. */
+    public ReplicaHistory ofReplica(int group) {
+        loop.execute(() -> historyOf(group).keepers++);
+        Set<Integer> kept = new TreeSet<>(List.of(group));
+        return new ReplicaHistory() {
+            @Override
+            public Recorder attach(Consumers ofState) {
+                if (group == 1) {
+                    consumers = ofState::all;
+                }
+                if (settings.maxBytes() == 0) {
+                    return new Recorder();
+                }
+                var hasRecorded = new AtomicBoolean();
+                unexamined.put(group, hasRecorded);
+                return new Recorder(group, Math.max(LEAST_BATCH_BYTES, 2 * maxQueuedBytes), blocks -> {
+                    enqueue(group, blocks);
+                    hasRecorded.set(true);
+                });
+            }
+
+            @Override
+            public BooleanSupplier sync() {
+                var synced = new AtomicBoolean();
+                loop.execute(() -> {
+                    syncNow(group);
+                    synced.set(true);
+                });
+                long deadlineMicros = loop.nowMicros() + silence.patienceMicros();
+                return () -> synced.get() || loop.nowMicros() > deadlineMicros;
+            }
+
+            @Override
+            public void takeOver(int retiredGroup, long index, long last) {
+                if (kept.add(retiredGroup)) {
+                    loop.execute(() -> {
+                        historyOf(retiredGroup).keepers++;
+                        historyOf(retiredGroup).endAt(Recorder.lastSequenceOf(index), last);
+                    });
+                }
+            }
+
+            @Override
+            public void close() {
+                unexamined.remove(group);
+                if (group == 1) {
+                    consumers = List::of;
+                }
+                loop.execute(() -> {
+                    syncNow(group);
+                    kept.forEach(each -> historyOf(each).keepers--);
+                });
+            }
+        };
+    }
+
+    /** A huge batch counts for less than it takes, or one commit would cost every replica the batches after it. */
+    private void enqueue(int group, List<Block> blocks) {
+        if (blocks.isEmpty() || queuedBytes.get() >= maxQueuedBytes) {
+            whyDropped.set(
+                    blocks.isEmpty() ? "one commit has replaced more than its heap can copy" : "its disk is too slow");
+            return;
+        }
+        long bytes = 0;
+        for (Block block : blocks) {
+            bytes += HELD_BYTES_PER_BLOCK + block.records().length();
+        }
+        var batch = new Batch(group, blocks, Math.min(bytes, maxQueuedBytes / 2));
+        long bytesBefore = queuedBytes.getAndAdd(batch.countedBytes);
+        queue.add(batch);
+        // Waiting gathers small batches into one write, but must not be what fills a small heap's queue.
+        if (bytesBefore + batch.countedBytes >= maxQueuedBytes / 8) {
+            loop.execute(this::writeQueued);
+        }
+        if (!writeScheduled.getAndSet(true)) {
+            loop.schedule(silence.tickMicros() / WRITES_PER_TICK, () -> {
+                writeScheduled.set(false);
+                writeQueued();
+                answerWaiting();
+            });
+        }
+    }
+
+    private void writeQueued() {
+        Map<Integer, List<Block>> byGroup = new TreeMap<>();
+        long bytes = 0;
+        for (Batch batch = queue.poll(); batch != null; batch = queue.poll()) {
+            byGroup.computeIfAbsent(batch.group, unused -> new ArrayList<>()).addAll(batch.blocks);
+            bytes += batch.countedBytes;
+        }
+        byGroup.forEach((group, blocks) -> {
+            if (!retention.isDiskFull()) {
+                attempt(() -> historyOf(group).add(blocks));
+            }
+            historyOf(group).noteApplied(blocks.get(blocks.size() - 1).summary());
+        });
+        queuedBytes.addAndGet(-bytes);
+    }
+
+    private void syncNow(int group) {
+        writeQueued();
+        attempt(() -> {
+            historyOf(group).sync();
+            hasFailedSinceSync = false;
+        });
+    }
+
+    private void receive(int server, ToHistory message) {
+        if (requests.get() < MAX_REQUESTS) {
+            requests.incrementAndGet();
+            loop.execute(() -> {
+                requests.decrementAndGet();
+                // Writing comes first, however many readers there are.
+                writeQueued();
+                attempt(() -> handle(server, message));
+            });
+        }
+    }
+
+    private void handle(int server, ToHistory message) throws IOException {
+        if (message instanceof ToHistory.Read read) {
+            answer(new Waiting(server, read, loop.nowMicros() + silence.repeatMicros()));
+        } else if (message instanceof ToHistory.AskBlocks ask) {
+            Slice blocks =
+                    historyOf(ask.group()).blocksIn(new GroupHistory.Hole(ask.after(), ask.through()), ask.maxBytes());
+            send(ToHistory.ofStore(server), new ToHistory.Blocks(ask.request(), blocks));
+        } else if (message instanceof ToHistory.Blocks blocks) {
+            backfill.take(blocks);
+        }
+    }
+
+    private void answerWaiting() {
+        List<Waiting> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(reader -> attempt(() -> answer(reader)));
+    }
+
+    private void answer(Waiting reader) throws IOException {
+        ToHistory.Read read = reader.read;
+        Mailbox lane = ToHistory.ofLane(reader.server, read.lane());
+        GroupHistory history = historyOf(read.group());
+        GroupHistory.Run run = history.runs().stream()
+                .filter(some -> !HistoryPosition.after(some.floor()).isAfter(read.after()))
+                .reduce((earlier, later) -> later)
+                // Without a pattern the question is where a new consumer can start, which is after the last hole.
+                .filter(some -> !read.pattern().isEmpty() || some.floor() == history.wholeAfter())
+                .orElse(null);
+        HistoryPage page = run == null
+                ? HistoryPage.empty(read.after())
+                : new PageReader(run, read.after())
+                        .read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
+        boolean hasNews = page.through().isAfter(read.after());
+        boolean isMissing = run == null || (!hasNews && run.floor() < history.wholeAfter());
+        if (isMissing && !mayBeReplayed(history)) {
+            send(lane, new ToHistory.Lacking(read.request(), history.wholeAfter()));
+        } else if (hasNews || loop.nowMicros() >= reader.untilMicros || waiting.size() >= MAX_REQUESTS) {
+            send(
+                    lane,
+                    new ToHistory.Page(
+                            read.request(), run == null ? 0 : run.expectedGroups(), history.endTime(), page));
+        } else {
+            waiting.add(reader);
+        }
+    }
+
+    private boolean mayBeReplayed(GroupHistory history) {
+        return settings.maxBytes() > 0 && !retention.isDiskFull() && (hasFailedSinceSync || history.awaitsReplay());
+    }
+
+    private @Nullable String nameOf(int share, GroupHistory history) {
+        ShareEntry entry = catalog.share(share);
+        return entry != null ? entry.name() : history.nameOf(share);
+    }
+
+    private void tick() {
+        if (!Objects.equals(whyDropped.get(), "")) {
+            noteTrouble(whyDropped.getAndSet(""));
+        }
+        Map<Integer, AtomicBoolean> examined = new TreeMap<>(unexamined);
+        examined.values().removeIf(hasRecorded -> !hasRecorded.get());
+        writeQueued();
+        attempt(retention::tick);
+        attempt(this::scrub);
+        // A replica that is still fetching its checkpoint needs the network more.
+        if (unexamined.isEmpty()) {
+            backfill.tick();
+        }
+        answerWaiting();
+        boolean fetching = backfill.isBusy() || examined.size() < unexamined.size();
+        if (++ticks % REPORT_TICKS == 0 || fetching != report.fetching()) {
+            String shortage =
+                    retention.isLimitedByDisk() ? "its disk is nearly full" : ticks < troubleUntilTick ? trouble : null;
+            if (shortage != null && report.shortage() == null) {
+                LOG.warn("This server keeps less history than it is set to, as {}", shortage);
+            }
+            report = retention.report(consumers.get(), fetching, shortage);
+        }
+        examined.forEach(unexamined::remove);
+    }
+
+    /** Reads all files in turn, slowly, so that damage is found while another store still has a sound copy. */
+    private void scrub() throws IOException {
+        if (ticks >= scrubAtTick) {
+            List<Segment> all = groups.values().stream()
+                    .flatMap(history -> history.segments().stream())
+                    .toList();
+            if (!all.isEmpty()) {
+                Segment next = all.get((int) (scrubbed++ % all.size()));
+                scrubAtTick = ticks + REPORT_TICKS + next.bytes() / SCRUBBED_BYTES_PER_TICK;
+                next.verify();
+            }
+        }
+    }
+
+    /** Trouble with these files costs history, and nothing else. */
+    private void attempt(Work work) {
+        try {
+            if (!closed) {
+                work.run();
+            }
+        } catch (Segment.DamagedException damaged) {
+            LOG.warn("The file {}. What it lacks will be fetched from the other stores", damaged.getMessage());
+            hasFailedSinceSync |= damaged.isFailedSync;
+            groups.values().forEach(history -> attempt(() -> history.salvage(damaged.segment)));
+        } catch (IOException failure) {
+            hasFailedSinceSync = true;
+            noteTrouble("its disk has failed (" + failure.getMessage() + ")");
+        }
+    }
+
+    private void noteTrouble(String cause) {
+        trouble = cause;
+        troubleUntilTick = ticks + TROUBLE_TICKS;
+    }
+
+    private GroupHistory historyOf(int group) {
+        return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, settings));
+    }
+
+    private void send(Mailbox to, ToHistory message) {
+        messages.execute(() -> courier.send(to, message));
+    }
+}

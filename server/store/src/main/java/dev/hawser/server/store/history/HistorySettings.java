@@ -1,0 +1,23 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.runtime.Micros;
+import java.time.Duration;
+
+/**
+ * How much history a store keeps. Whichever limit comes first ends it, and so does a disk that is nearly full.
+ *
+ * @param retentionMicros by both the time of day and the cluster time, which stands still while all servers are down
+ * @param maxBytes for all its groups together. With 0 it keeps none
+ */
+public record HistorySettings(long retentionMicros, long maxBytes, int segmentBytes) {
+    public static final HistorySettings DEFAULT = new HistorySettings(Micros.of(Duration.ofDays(7)), 32L << 30);
+
+    /** History goes a segment at a time, so that is a small part of it. */
+    public HistorySettings(long retentionMicros, long maxBytes) {
+        this(retentionMicros, maxBytes, (int) Math.min(32 << 20, maxBytes / 64));
+    }
+
+    long segmentMicros() {
+        return retentionMicros / 16;
+    }
+}

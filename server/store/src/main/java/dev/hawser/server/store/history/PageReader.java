@@ -1,0 +1,197 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.server.directory.NamePatterns;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page from a run. A commit across groups may be applied after one with a later time, and a parked one long after. So the page
+ * takes in every extent that has a record within its reach, wherever that lies, and sorts.
+ */
+final class PageReader {
+    private static final Comparator<HistoryRecord> ORDER = Comparator.comparing(HistoryRecord::position);
+
+    private final GroupHistory.Run run;
+    private final HistoryPosition after;
+    private final List<HistoryRecord> records = new ArrayList<>();
+    private HistoryPosition through;
+    private long bytes;
+
+    private record CounterKey(int share, Key key) {}
+
+    /** What a scan has seen of one counter. Each start is the value before one of the page's adds, less all adds that were applied before. */
+    private static final class Adds {
+        final List<Map.Entry<HistoryPosition, Long>> starts = new ArrayList<>();
+        long sumAsApplied;
+        long sumInOrder;
+        int corrected;
+    }
+
+    private interface Visitor {
+        void visit(Segment segment, Segment.Extent extent) throws IOException;
+    }
+
+    PageReader(GroupHistory.Run run, HistoryPosition after) {
+        this.run = run;
+        this.after = after;
+        through = HistoryPosition.after(run.settled()).max(after);
+    }
+
+    /** The page ends before any record with a share whose name is not known, since that might match. */
+    HistoryPage read(String pattern, int maxBytes, IntFunction<@Nullable String> nameOf) throws IOException {
+        visit(
+                summary -> through.isAfter(after)
+                        && summary.highest().isAfter(after)
+                        && !summary.lowest().isAfter(through),
+                (segment, extent) -> {
+                    for (HistoryRecord record : recordsIn(segment, extent)) {
+                        if (isInPage(record.position())) {
+                            records.add(record);
+                            bytes += record.bytes().length();
+                        }
+                    }
+                    shortenTo(maxBytes);
+                });
+        records.sort(ORDER);
+        correctCounters();
+
+        NavigableMap<Integer, String> names = new TreeMap<>();
+        var matches = new IntMap<Boolean>();
+        var out = new ByteWriter((int) bytes);
+        HistoryPosition reached = after;
+        for (HistoryRecord record : records) {
+            for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
+                if (matches.get(next.share()) == null) {
+                    String name = nameOf.apply(next.share());
+                    if (name == null) {
+                        return new HistoryPage(reached, names, out.toSlice());
+                    }
+                    boolean isWanted = NamePatterns.matches(pattern, name);
+                    matches.put(next.share(), isWanted);
+                    if (isWanted) {
+                        names.put(next.share(), name);
+                    }
+                }
+            }
+            record.writeOnly(share -> Objects.requireNonNull(matches.get(share)), out);
+            reached = record.position();
+        }
+        return new HistoryPage(through, names, out.toSlice());
+    }
+
+    private boolean isInPage(HistoryPosition position) {
+        return position.isAfter(after) && !position.isAfter(through);
+    }
+
+    private void shortenTo(int maxBytes) {
+        if (bytes > maxBytes && records.size() > 1) {
+            records.sort(ORDER);
+            while (bytes > maxBytes && records.size() > 1) {
+                bytes -= records.remove(records.size() - 1).bytes().length();
+            }
+            through = records.get(records.size() - 1).position();
+        }
+    }
+
+    /**
+     * Adds commute, so they alone can be applied to one key out of the order of their times. Each is given the value that it would have
+     * found in that order: less the adds that overtook it, and plus those that it overtook. All of those lie between the first extent
+     * that reaches past the page's start and the last that begins before its end.
+     */
+    private void correctCounters() throws IOException {
+        // Not a hash map, as a writer could choose keys that all hash alike.
+        Map<CounterKey, Adds> counters =
+                new TreeMap<>(Comparator.comparingInt(CounterKey::share).thenComparing(CounterKey::key));
+        records.forEach(
+                record -> forEachAdd(record, (key, next) -> counters.computeIfAbsent(key, unused -> new Adds())));
+        if (counters.isEmpty()) {
+            return;
+        }
+        long from = boundary(true);
+        long to = boundary(false);
+        visit(summary -> summary.through() > from && summary.after() < to, (segment, extent) -> {
+            for (HistoryRecord record : recordsIn(segment, extent)) {
+                forEachAdd(record, (key, next) -> {
+                    Adds adds = counters.get(key);
+                    if (adds != null) {
+                        if (isInPage(record.position())) {
+                            adds.starts.add(
+                                    Map.entry(record.position(), Counter.valueOf(next.before()) - adds.sumAsApplied));
+                        } else if (!record.position().isAfter(after)) {
+                            adds.sumInOrder += deltaOf(next);
+                        }
+                        adds.sumAsApplied += deltaOf(next);
+                    }
+                });
+            }
+        });
+        counters.values().forEach(adds -> adds.starts.sort(Map.Entry.comparingByKey()));
+        records.forEach(record -> forEachAdd(record, (key, next) -> {
+            Adds adds = Objects.requireNonNull(counters.get(key));
+            next.setCounterBefore(adds.starts.get(adds.corrected++).getValue() + adds.sumInOrder);
+            adds.sumInOrder += deltaOf(next);
+        }));
+    }
+
+    /** Returns the sequence number before the first of those extents, or at the end of the last. */
+    private long boundary(boolean first) throws IOException {
+        Predicate<Summary> counts = summary ->
+                first ? summary.highest().isAfter(after) : !summary.lowest().isAfter(through);
+        List<Segment> segments = run.segments().stream()
+                .filter(segment -> counts.test(segment.summary()))
+                .toList();
+        List<Summary> extents = segments.get(first ? 0 : segments.size() - 1).extents().stream()
+                .map(Segment.Extent::summary)
+                .filter(counts)
+                .toList();
+        return first ? extents.get(0).after() : extents.get(extents.size() - 1).through();
+    }
+
+    private static void forEachAdd(HistoryRecord record, BiConsumer<CounterKey, HistoryRecord.Changes> action) {
+        for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
+            if (next.isAdd()) {
+                action.accept(new CounterKey(next.share(), next.change().key()), next);
+            }
+        }
+    }
+
+    private static long deltaOf(HistoryRecord.Changes add) {
+        return ((Change.Add) add.change()).delta();
+    }
+
+    private void visit(Predicate<Summary> isWanted, Visitor visitor) throws IOException {
+        for (Segment segment : run.segments()) {
+            if (isWanted.test(segment.summary())) {
+                for (Segment.Extent extent : segment.extents()) {
+                    if (isWanted.test(extent.summary())) {
+                        visitor.visit(segment, extent);
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<HistoryRecord> recordsIn(Segment segment, Segment.Extent extent) throws IOException {
+        List<HistoryRecord> all = new ArrayList<>();
+        segment.read(extent).forEach(block -> all.addAll(HistoryRecord.readAll(block.records())));
+        return all;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.server.peers.Author;
+import dev.hawser.server.shares.ChangeQueue;
+import dev.hawser.server.shares.ShareView;
+import dev.hawser.server.store.log.Command;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes down what a replica applies, and hands on each batch as blocks. It only copies bytes that the applier has just touched, which costs
+ * less than another thread's fetching them would.
+ */
+public final class Recorder implements ChangeQueue.Observer {
+    /** These two are a part of the format, since replicas must cut and number a batch's blocks alike. */
+    private static final int BLOCK_BYTES = 64 << 10;
+
+    private static final int PART_BITS = 20;
+
+    private static final TxId NO_ID = new TxId(0, 0, 0);
+
+    private final @Nullable Consumer<List<Block>> destination;
+    private final int group;
+    private final long maxBatchBytes;
+    private final ByteWriter out = new ByteWriter();
+
+    /** The commits whose changes are still in the applier's queue. Their times rise. */
+    private final ArrayDeque<Command.Committed> expected = new ArrayDeque<>();
+
+    private @Nullable Consumer<List<Block>> sink;
+    private List<Block> blocks = new ArrayList<>();
+    private NavigableMap<Integer, String> names = new TreeMap<>();
+    private HistoryPosition lowest = HistoryPosition.END;
+    private HistoryPosition highest = HistoryPosition.START;
+    private long batchBytes;
+    private long index;
+    private long sequence;
+    private long floor;
+    private long timeOfDayMicros;
+
+    private HistoryPosition position = HistoryPosition.START;
+    private Author author = Author.UNKNOWN;
+
+    /** Where the open record starts, or -1. A commit gets a record only with its first change. */
+    private int recordStart = -1;
+
+    /** Makes a recorder that notes nothing. */
+    public Recorder() {
+        this(0, 0, null);
+    }
+
+    /** A batch that replaces more than the limit is handed on as no blocks at all, since a copy of that could exhaust the heap. */
+    Recorder(int group, long maxBatchBytes, @Nullable Consumer<List<Block>> destination) {
+        this.maxBatchBytes = maxBatchBytes;
+        this.group = group;
+        this.destination = destination;
+    }
+
+    /** It notes nothing until this has been called, which must be before any commit of a batch. */
+    public void beginHistory() {
+        sink = destination;
+    }
+
+    /** Takes the index of the batch before, and the group's last time after that one. */
+    public void beginBatch(long previousIndex, long lastBefore, long batchIndex, long batchTimeOfDayMicros) {
+        sequence = lastSequenceOf(previousIndex);
+        floor = lastBefore;
+        index = batchIndex;
+        batchBytes = 0;
+        timeOfDayMicros = batchTimeOfDayMicros;
+    }
+
+    /** Takes the commit's true time, even if it was parked. Its changes follow. */
+    public void beginCommit(long time, TxId id, Author by) {
+        endRecord();
+        position = new HistoryPosition(time, id, (long) group << PART_BITS);
+        author = by;
+    }
+
+    /** Takes a commit whose changes will come by way of {@link #beforeChange}. */
+    public void expectCommit(Command.Committed commit) {
+        if (sink != null) {
+            expected.add(commit);
+        }
+    }
+
+    @Override
+    public void beforeChange(int share, long time, ChangeCursor change, Workpiece before) {
+        while (!expected.isEmpty() && expected.element().time() <= time) {
+            Command.Committed next = expected.remove();
+            beginCommit(next.time(), next.attempt().id(), next.author());
+        }
+        if (sink != null && !change.hasReservedKey() && (before.isPresent() || !change.isDelete())) {
+            beginRecord();
+            HistoryRecord.addChange(out, share, change, before);
+        }
+    }
+
+    /** Takes a change of the commit that has been begun, before it is made to the share. */
+    public void beforeChange(int share, Change change, ShareView objects) {
+        if (sink != null && !change.key().isReserved()) {
+            byte[] before = objects.objectAt(change.key());
+            if (before != null || !(change instanceof Change.Delete)) {
+                beginRecord();
+                HistoryRecord.addChange(out, share, change, before);
+            }
+        }
+    }
+
+    public void onShareDeleted(int share, long time) {
+        if (sink != null) {
+            beginCommit(time, NO_ID, Author.UNKNOWN);
+            beginRecord();
+            HistoryRecord.addChange(out, share, new Change.Delete(Key.EMPTY), null);
+        }
+    }
+
+    public void noteName(int share, String name) {
+        if (sink != null) {
+            names.put(share, name);
+        }
+    }
+
+    public void endBatch(long settled, int expectedGroups) {
+        if (sink != null) {
+            endRecord();
+            cut(lastSequenceOf(index), settled, expectedGroups);
+            sink.accept(blocks);
+            expected.clear();
+            blocks = new ArrayList<>();
+        }
+    }
+
+    /** Does nothing if a record is open that has room. */
+    private void beginRecord() {
+        if (recordStart >= 0 && out.size() - recordStart >= BLOCK_BYTES) {
+            endRecord();
+            position = new HistoryPosition(position.time(), position.id(), position.part() + 1);
+        }
+        if (recordStart < 0) {
+            if (out.size() >= BLOCK_BYTES) {
+                cut((index << PART_BITS) + blocks.size(), 0, 0);
+            }
+            recordStart = out.size();
+            lowest = lowest.min(position);
+            highest = highest.max(position);
+            HistoryRecord.begin(
+                    out, position, new HistoryRecord.Stamp(timeOfDayMicros, author.identity(), author.label()));
+        }
+    }
+
+    private void endRecord() {
+        if (recordStart >= 0) {
+            HistoryRecord.finish(out, recordStart);
+            recordStart = -1;
+        }
+    }
+
+    private void cut(long through, long settled, int expectedGroups) {
+        var summary =
+                new Summary(sequence, through, floor, settled, expectedGroups, timeOfDayMicros, lowest, highest, names);
+        batchBytes += out.size();
+        blocks.add(new Block(summary, Slice.of(out.takeArray())));
+        if (batchBytes > maxBatchBytes) {
+            blocks.clear();
+        }
+        sequence = through;
+        floor = summary.endTime();
+        lowest = HistoryPosition.END;
+        highest = HistoryPosition.START;
+        names = new TreeMap<>();
+    }
+
+    static long lastSequenceOf(long index) {
+        return ((index + 1) << PART_BITS) - 1;
+    }
+}

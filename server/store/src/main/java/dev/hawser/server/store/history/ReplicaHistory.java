@@ -1,0 +1,35 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.replication.StateMachine;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica has of the server's {@link HistoryService}. */
+public interface ReplicaHistory {
+    /** Takes the consumers of a new state, and returns the recorder for that state. */
+    Recorder attach(Consumers ofState);
+
+    /** Starts to make all that has been recorded durable. The result tells any thread whether that has ended, or has taken too long. */
+    BooleanSupplier sync();
+
+    /** Has this server keep the history of a group that has been merged into this one, and ended at that index and time. */
+    void takeOver(int retiredGroup, long index, long last);
+
+    void close();
+
+    /** Returns a checkpoint that replaces the log only once the history has what is in that. */
+    default StateMachine.Checkpoint guard(StateMachine.Checkpoint checkpoint) {
+        BooleanSupplier isSynced = sync();
+        return new StateMachine.Checkpoint() {
+            @Override
+            public byte @Nullable [] nextChunk() {
+                return checkpoint.nextChunk();
+            }
+
+            @Override
+            public boolean needsLog() {
+                return !isSynced.getAsBoolean();
+            }
+        };
+    }
+}

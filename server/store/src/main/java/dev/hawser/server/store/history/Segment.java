@@ -1,0 +1,285 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.replication.world.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive blocks. While blocks are added, its name ends in {@code .open}. It is then <em>finished</em> with one more block,
+ * which sums up the others, and that block's length, so that a start need not read it. Only the name says that a file is finished, as
+ * clients choose the last bytes of a torn one.
+ */
+final class Segment {
+    static final Pattern NAME = Pattern.compile("history-(\\d{1,9})-[0-9a-f]{16}(\\.open)?");
+
+    private static final String OPEN = ".open";
+    private static final int EXTENT_BYTES = 64 << 10;
+
+    /** Syncing this often keeps the disk's queue short, where the write-ahead log's fsync would wait behind it. */
+    private static final int SYNC_EVERY_BYTES = 1 << 20;
+
+    /** Some blocks that are read together. */
+    record Extent(int offset, int length, Summary summary) {}
+
+    /** Says that a file does not hold what it should. */
+    static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final transient Segment segment;
+        final boolean isFailedSync;
+
+        DamagedException(Segment segment, boolean isFailedSync, @Nullable Exception cause) {
+            super(segment.name + " is damaged", cause);
+            this.segment = segment;
+            this.isFailedSync = isFailedSync;
+        }
+    }
+
+    private final Disk disk;
+    private String name;
+    private Summary summary;
+
+    /** The length of its blocks. */
+    private int bytes;
+
+    private int syncedBytes;
+    private boolean isNew;
+
+    /** A finished segment has these only while it is being read. */
+    private List<Extent> extents = new ArrayList<>();
+
+    /** For how many ticks nobody has read it. */
+    long unreadTicks = Integer.MAX_VALUE;
+
+    private Segment(Disk disk, String name, Summary summary, int bytes) {
+        this.disk = disk;
+        this.name = name;
+        this.summary = summary;
+        this.bytes = bytes;
+    }
+
+    /** Makes a segment whose file comes with the first {@link #append}, which must begin with this block. */
+    static Segment startingWith(Disk disk, int group, Summary first) {
+        return new Segment(
+                disk, String.format(Locale.ROOT, "history-%d-%016x%s", group, first.after(), OPEN), first, 0);
+    }
+
+    /** Opens a file of an earlier run, up to its first bad block. It returns null if that leaves nothing. */
+    static @Nullable Segment load(Disk disk, String name) throws IOException {
+        Segment finished = name.endsWith(OPEN) ? null : loadFinished(disk, name);
+        return finished != null ? finished : salvage(disk, name);
+    }
+
+    private static @Nullable Segment loadFinished(Disk disk, String name) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            int end = Math.toIntExact(file.size()) - Integer.BYTES;
+            int length = end < 0
+                    ? 0
+                    : ByteBuffer.wrap(read(file, end, Integer.BYTES)).getInt();
+            ByteReader.require(length > 0 && length < end, "a summary has the wrong length");
+            byte[] last = read(file, end - length, length);
+            return new Segment(
+                    disk, name, Block.read(new ByteReader(last), last).summary(), end - length);
+        } catch (MalformedException damaged) {
+            return null;
+        }
+    }
+
+    private static @Nullable Segment salvage(Disk disk, String name) throws IOException {
+        List<Extent> intact = scan(disk, name);
+        return intact.stream()
+                .map(Extent::summary)
+                .reduce(Summary::plus)
+                .map(summary -> new Segment(disk, name, summary, endOf(intact)))
+                .orElse(null);
+    }
+
+    /** Returns what lies before the first bad block, or null. */
+    @Nullable
+    Segment salvage() throws IOException {
+        return salvage(disk, name);
+    }
+
+    Summary summary() {
+        return summary;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    boolean isFinished() {
+        return !name.endsWith(OPEN);
+    }
+
+    /** A file of an earlier run takes no more, since blocks that were cut off at the start could come to life behind the new ones. */
+    boolean takesMore() {
+        return !isFinished() && isNew;
+    }
+
+    /** Nothing here changes if the write fails. */
+    void append(List<Block> blocks) throws IOException {
+        List<Extent> added = new ArrayList<>();
+        var room = new ByteWriter(blocks.stream().mapToInt(Block::usualBytes).sum());
+        for (Block block : blocks) {
+            int start = room.size();
+            block.write(room);
+            added.add(new Extent(bytes + start, room.size() - start, block.summary()));
+        }
+        try (Disk.File file = disk.open(name)) {
+            file.write(bytes, ByteBuffer.wrap(room.array(), 0, room.size()));
+        }
+        isNew = true;
+        for (Extent extent : added) {
+            summary = extent.offset == 0 ? extent.summary : summary.plus(extent.summary);
+            extend(extents, extent);
+        }
+        bytes += room.size();
+    }
+
+    void syncIfDue() throws IOException {
+        if (bytes - syncedBytes >= SYNC_EVERY_BYTES) {
+            sync();
+        }
+    }
+
+    void sync() throws IOException {
+        if (!isFinished() && syncedBytes < bytes) {
+            try (Disk.File file = disk.open(name)) {
+                sync(file);
+            }
+        }
+    }
+
+    /** A failed sync may have dropped what it was given, though that can still be read. It must count as missing, to be written again. */
+    private void sync(Disk.File file) throws IOException {
+        try {
+            file.sync();
+            syncedBytes = bytes;
+        } catch (IOException failure) {
+            file.truncate(isNew ? syncedBytes : bytes);
+            throw new DamagedException(this, true, failure);
+        }
+    }
+
+    void finish() throws IOException {
+        var out = new ByteWriter();
+        new Block(summary).write(out);
+        out.writeFixed32(out.size());
+        try (Disk.File file = disk.open(name)) {
+            file.truncate(bytes);
+            file.write(bytes, ByteBuffer.wrap(out.toArray()));
+            sync(file);
+        }
+        String finished = name.substring(0, name.length() - OPEN.length());
+        disk.rename(name, finished);
+        name = finished;
+    }
+
+    void delete() throws IOException {
+        disk.delete(name);
+    }
+
+    void forgetExtents() {
+        if (isFinished()) {
+            extents.clear();
+        }
+    }
+
+    List<Extent> extents() throws IOException {
+        if (extents.isEmpty()) {
+            extents = scan(disk, name);
+        }
+        if (endOf(extents) != bytes) {
+            throw new DamagedException(this, false, null);
+        }
+        unreadTicks = 0;
+        return extents;
+    }
+
+    /** Reads all of it, only to find damage. */
+    void verify() throws IOException {
+        if (endOf(scan(disk, name)) < bytes) {
+            throw new DamagedException(this, false, null);
+        }
+    }
+
+    List<Block> read(Extent extent) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            List<Block> blocks = Block.readAll(Slice.of(read(file, extent.offset, extent.length)));
+            long sequence = extent.summary.after();
+            for (Block block : blocks) {
+                ByteReader.require(block.summary().after() == sequence, "a block is out of place");
+                sequence = block.summary().through();
+            }
+            return blocks;
+        } catch (MalformedException | EOFException damaged) {
+            throw new DamagedException(this, false, damaged);
+        }
+    }
+
+    private static byte[] read(Disk.File file, int offset, int length) throws IOException {
+        byte[] content = new byte[length];
+        file.read(offset, ByteBuffer.wrap(content));
+        return content;
+    }
+
+    /** Returns the extents up to the first block that is bad or does not follow, as the one that finishes a file does not. */
+    private static List<Extent> scan(Disk disk, String name) throws IOException {
+        List<Extent> found = new ArrayList<>();
+        try (Disk.File file = disk.open(name)) {
+            // Each piece starts with the first block that the one before did not hold whole.
+            for (int offset = -1; endOf(found) > offset && endOf(found) < file.size(); ) {
+                offset = endOf(found);
+                long left = file.size() - offset;
+                long firstBytes = left < Integer.BYTES
+                        ? 0
+                        : ByteBuffer.wrap(read(file, offset, Integer.BYTES)).getInt();
+                scan(read(file, offset, (int) Math.min(left, Math.max(0, firstBytes) + 4 * EXTENT_BYTES)), found);
+            }
+        }
+        return found;
+    }
+
+    private static void scan(byte[] piece, List<Extent> found) {
+        var in = new ByteReader(piece);
+        try {
+            while (in.hasMore()) {
+                int start = in.position();
+                Summary next = Block.read(in, piece).summary();
+                if (!found.isEmpty()
+                        && next.after() != found.get(found.size() - 1).summary.through()) {
+                    return;
+                }
+                extend(found, new Extent(endOf(found), in.position() - start, next));
+            }
+        } catch (MalformedException cutOrDamaged) {
+            // The caller sees how far it got.
+        }
+    }
+
+    private static void extend(List<Extent> extents, Extent next) {
+        int last = extents.size() - 1;
+        if (last < 0 || extents.get(last).length >= EXTENT_BYTES) {
+            extents.add(next);
+        } else {
+            Extent before = extents.get(last);
+            extents.set(
+                    last, new Extent(before.offset, before.length + next.length, before.summary.plus(next.summary)));
+        }
+    }
+
+    private static int endOf(List<Extent> extents) {
+        return extents.isEmpty() ? 0 : extents.get(extents.size() - 1).offset + extents.get(extents.size() - 1).length;
+    }
+}

@@ -1,0 +1,233 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
+import dev.hawser.FeedChange;
+import dev.hawser.FeedCommit;
+import dev.hawser.Share;
+import dev.hawser.Snapshot;
+import dev.hawser.TransactionId;
+import dev.hawser.UnavailableException;
+import dev.hawser.checker.history.Fate;
+import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer of all shares, which keeps dying, and resumes from the cluster's position or from its own. What it is given must be one chain
+ * of values, have exactly the transactions that committed, and add up to what the shares hold.
+ */
+public final class FeedAudit {
+    private static final long CATCH_UP_MICROS = Micros.ofSeconds(30);
+
+    private record Cell(String share, String collection, FeedChange.Kind kind, String key) {}
+
+    private final SimulatedCluster cluster;
+    private final Dice dice;
+    private final NavigableMap<String, FeedCommit> byPosition = new TreeMap<>();
+    private final Map<Cell, String> mirror = new LinkedHashMap<>();
+    private @Nullable SimulatedClient client;
+    private String acknowledged = "";
+    private String reached = "";
+    private boolean isLastRun;
+    private boolean isCaughtUp;
+
+    public FeedAudit(SimulatedCluster cluster, Dice dice) {
+        this.cluster = cluster;
+        this.dice = dice;
+    }
+
+    /** Follows the feed until {@link #stop}. */
+    public void follow() {
+        SimulatedClient run = start("audit");
+        cluster.timeline().after(dice.scaled(Micros.ofMillis(200), Micros.ofSeconds(6)), () -> {
+            if (run.equals(client)) {
+                follow();
+            }
+        });
+    }
+
+    public void stop() {
+        if (client != null) {
+            client.process().kill();
+            client = null;
+        }
+    }
+
+    /** Reads all of the history under a new name, in a cluster that is well and quiet, and judges it. It returns the commits. */
+    public List<FeedCommit> judge(Audit audit) {
+        isLastRun = true;
+        isCaughtUp = false;
+        SimulatedClient reader = start("judge-" + audit.uniqueValue());
+        cluster.await(() -> isCaughtUp, CATCH_UP_MICROS, () -> "the feed catches up");
+        Map<TransactionId, FeedCommit> byId = new HashMap<>();
+        for (FeedCommit commit : byPosition.values()) {
+            Violation.require(
+                    !commit.deletedShares().isEmpty() || byId.put(commit.id(), commit) == null,
+                    () -> "the feed has " + commit.id() + " twice");
+        }
+        audit.jobs().forEach(job -> check(job, byId.get(job.id())));
+        List<String> shares = cluster.await(reader.hawser().listAsync(""), CATCH_UP_MICROS, "the shares are listed");
+        cluster.await(reader.hawser().openAsync(shares), CATCH_UP_MICROS, "the shares open")
+                .forEach(share -> compare(share, reader.hawser().snapshot()));
+        Violation.require(
+                mirror.keySet().stream().allMatch(cell -> shares.contains(cell.share)),
+                () -> "the feed lacks the deletion of a share");
+        stop();
+        return List.copyOf(byPosition.values());
+    }
+
+    private SimulatedClient start(String name) {
+        stop();
+        SimulatedClient run = cluster.newClient(0);
+        client = run;
+        run.loop().execute(() -> open(run, name));
+        return run;
+    }
+
+    private void open(SimulatedClient run, String name) {
+        String before = isLastRun ? "" : acknowledged;
+        whenAnswered(run, run.hawser().feeds().open(name, "*", Feed.Start.OLDEST), () -> open(run, name), feed -> {
+            Violation.require(
+                    feed.position().compareTo(before) >= 0, () -> "the cluster has forgotten the position " + before);
+            if (!isLastRun && !reached.isEmpty() && dice.chance(0.5)) {
+                feed.seek(
+                        byPosition.isEmpty() || dice.chance(0.5)
+                                ? reached
+                                : dice.pick(List.copyOf(byPosition.keySet())));
+            }
+            read(run, feed);
+        });
+    }
+
+    private void read(SimulatedClient run, FeedReader feed) {
+        int maxBytes = (int) dice.scaled(isLastRun ? 2_000 : 1, HistoryPage.MAX_BYTES);
+        whenAnswered(run, feed.askForPage(maxBytes), () -> read(run, feed), page -> {
+            String from = feed.position();
+            FeedBatch batch = feed.take(page);
+            take(from, batch);
+            isCaughtUp = batch.isCaughtUp();
+            if (dice.chance(0.2)) {
+                whenAnswered(
+                        run,
+                        feed.acknowledgeAsync(batch.position()),
+                        () -> {},
+                        done -> acknowledged = Collections.max(List.of(acknowledged, batch.position())));
+            }
+            run.loop().schedule(isLastRun ? 0 : dice.scaled(100, 200_000), () -> read(run, feed));
+        });
+    }
+
+    private static <T> void whenAnswered(
+            SimulatedClient run, CompletableFuture<T> answer, Runnable again, Consumer<T> next) {
+        run.when(answer, (value, failure) -> {
+            if (value != null) {
+                next.accept(value);
+            } else {
+                Violation.require(failure instanceof UnavailableException, () -> "the feed failed: " + failure);
+                run.loop().execute(again);
+            }
+        });
+    }
+
+    private void take(String from, FeedBatch batch) {
+        String previous = from;
+        for (FeedCommit commit : batch.commits()) {
+            String position = commit.position();
+            Violation.require(position.compareTo(previous) > 0, () -> commit + " is out of order in the feed");
+            requireNoneSkipped(previous, position, false);
+            if (position.compareTo(reached) > 0) {
+                byPosition.put(position, commit);
+                apply(commit);
+            } else {
+                FeedCommit first = byPosition.get(position);
+                Violation.require(
+                        first != null && describe(first).equals(describe(commit)),
+                        () -> "the feed now has " + describe(commit) + " where it had " + first);
+            }
+            previous = position;
+        }
+        requireNoneSkipped(previous, batch.position(), true);
+        reached = Collections.max(List.of(reached, batch.position()));
+    }
+
+    private void requireNoneSkipped(String after, String to, boolean inclusive) {
+        Collection<FeedCommit> skipped =
+                byPosition.subMap(after, false, to, inclusive).values();
+        Violation.require(skipped.isEmpty(), () -> "the feed has skipped " + skipped);
+    }
+
+    private static String describe(FeedCommit commit) {
+        return commit + " of " + commit.timeOfDay() + ": " + commit.changes() + commit.deletedShares();
+    }
+
+    private void apply(FeedCommit commit) {
+        for (FeedChange change : commit.changes()) {
+            var cell = new Cell(change.share(), change.collection(), change.kind(), change.key());
+            String held = change.kind() == FeedChange.Kind.COUNTER ? mirror.getOrDefault(cell, "0") : mirror.get(cell);
+            Violation.require(
+                    Objects.equals(held, change.beforeJson()),
+                    () -> commit + " changes " + change + ", but the feed had left " + held);
+            mirror.compute(cell, (unused, before) -> change.afterJson());
+        }
+        commit.deletedShares().forEach(share -> mirror.keySet().removeIf(cell -> cell.share.equals(share)));
+    }
+
+    private static void check(Job job, @Nullable FeedCommit commit) {
+        if (commit == null) {
+            Violation.require(job.fate() != Fate.COMMITTED || !job.appends(), () -> "the feed lacks " + job);
+            return;
+        }
+        Violation.require(
+                job.fate() != Fate.ABORTED && job.fate() != Fate.REFUSED,
+                () -> "the feed has " + job + ", which was " + job.fate());
+        Violation.require(
+                commit.identity().equals("anonymous"), () -> commit + " has the identity " + commit.identity());
+        if (job.fate() == Fate.COMMITTED) {
+            List<String> written =
+                    commit.changes().stream().map(FeedChange::share).toList();
+            Violation.require(
+                    commit.time() == job.time()
+                            && job.appended().stream()
+                                    .allMatch(append ->
+                                            written.contains(append.list().share())),
+                    () -> job + " appended " + job.appended() + " at " + job.time() + ", but the feed has "
+                            + describe(commit));
+        }
+    }
+
+    private void compare(Share share, Snapshot snapshot) {
+        Set<String> held = new TreeSet<>();
+        for (String collection : share.inspector().collections(snapshot)) {
+            share.inspector()
+                    .items(snapshot, collection)
+                    .forEach(item -> held.add(collection + "/" + item.key() + "=" + item.json()));
+        }
+        Set<String> mirrored = new TreeSet<>();
+        mirror.forEach((cell, json) -> {
+            if (cell.share.equals(share.name()) && cell.kind != FeedChange.Kind.LIST_ORDER) {
+                mirrored.add(cell.collection + "/" + cell.key + "=" + json);
+            }
+        });
+        Violation.require(
+                held.equals(mirrored), () -> share.name() + " holds " + held + ", but its feed adds up to " + mirrored);
+    }
+}

@@ -1,0 +1,246 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
+import dev.hawser.FeedCommit;
+import dev.hawser.NotRetainedException;
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.TransactionOptions;
+import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.store.history.HistorySettings;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.workload.FeedAudit;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** A consumer misses nothing that is retained, and is told of all that is not. */
+class FeedTest {
+    private Scenario story = new Scenario(3, 3, 1);
+
+    @Test
+    void theHistoryOutlivesEveryDiskIfTheyAreReplacedInTurn() {
+        SimulatedClient writer = story.connect();
+        for (SimulatedServer store : story.cluster.stores()) {
+            write(writer, 20, 5_000);
+            store.swapDisk(new SimulatedDisk(new Dice(store.id())));
+            store.start();
+            story.cluster.awaitReady();
+        }
+
+        assertThat(judge()).hasSize(60);
+    }
+
+    @Test
+    void aSoleReplicaLosesNothingWithThePowerThoughCheckpointsCutItsLog() {
+        story = new Scenario(1, 1, 1);
+        SimulatedClient writer = story.connect();
+        for (int round = 0; round < 10; round++) {
+            write(writer, 15, 2_000);
+            story.cluster.server(1).cutPower();
+            story.cluster.server(1).start();
+            story.cluster.awaitReady();
+        }
+
+        assertThat(story.cluster.server(1).disk().bytesIn(".checkpoint")).isPositive();
+        assertThat(judge()).hasSize(150);
+    }
+
+    @Test
+    void aSoleReplicaTakesItsHistoryAlongBeforeItsServerMayGo() {
+        story = new Scenario(1, 1, 1);
+        write(story.connect(), 30, 5_000);
+        var operator = new Operator(story);
+        story.cluster.addServer(true, false).start();
+        story.passMillis(8_000);
+        operator.order("drain", Order.forServer(1));
+        for (int seconds = 0; seconds < 60 && !operator.status().settled(); seconds++) {
+            story.passMillis(1_000);
+        }
+        story.cluster.server(1).kill();
+
+        assertThat(judge()).hasSize(30);
+    }
+
+    @Test
+    void damagedFilesAreMendedFromTheOtherStores() {
+        write(story.connect(), 40, 2_000);
+        story.passMillis(500);
+        SimulatedServer leader = story.leaderOf("share0");
+        story.cluster.stores().stream()
+                .filter(store -> !store.equals(leader))
+                .forEach(store -> store.disk().corruptAll("history-"));
+        story.passMillis(60_000);
+        leader.swapDisk(new SimulatedDisk(new Dice(1)));
+        leader.start();
+        story.cluster.awaitReady();
+
+        assertThat(judge()).hasSize(40);
+    }
+
+    @Test
+    void aCommitThatFillsManyPagesInTwoGroupsComesWhole() {
+        story = new Scenario(1, 1, 2);
+        SimulatedClient writer = story.connect();
+        story.await(writer.hawser().runAsync(TransactionOptions.DEFAULT, tx -> {
+            for (int key = 0; key < 40; key++) {
+                writer.share("share" + key % 2).map("blobs", String.class).put(tx, "key" + key, "x".repeat(30_000));
+            }
+        }));
+
+        assertThat(judge())
+                .singleElement()
+                .satisfies(commit -> assertThat(commit.changes()).hasSize(40));
+    }
+
+    @Test
+    void aConsumerIsWarnedOfTheRetentionAndThenToldThatItHasMissedCommits() {
+        restartWith(new HistorySettings(Micros.ofSeconds(3_600), 400_000));
+        SimulatedClient client = story.connect();
+        FeedReader feed = open(client, "billing");
+        write(client, 25, 5_000);
+        story.passMillis(1_500);
+        assertThat(story.cluster.status().problems())
+                .singleElement()
+                .asString()
+                .contains("consumer 'billing' is behind by 6");
+
+        write(client, 40, 5_000);
+        story.passMillis(15_000);
+        assertThat(story.cluster.status().problems()).singleElement().asString().contains("no longer retained");
+        assertThat(story.cluster.status().history().stores())
+                .allSatisfy(store -> assertThat(store.bytes()).isBetween(350_000L, 400_000L));
+        assertThatThrownBy(() -> next(feed)).isInstanceOf(NotRetainedException.class);
+
+        feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
+                .oldestPosition());
+        assertThat(open(client, "newcomer").position()).isEqualTo(feed.position());
+        assertThat(next(feed).commits()).hasSizeBetween(30, 40);
+    }
+
+    @Test
+    void oldCommitsGoAndAConsumerThatKeepsUpWithAnIdleClusterStaysWithinTheRetention() {
+        restartWith(new HistorySettings(Micros.ofSeconds(10), 1 << 30));
+        SimulatedClient client = story.connect();
+        FeedReader away = open(client, "away");
+        FeedReader present = open(client, "present");
+        write(client, 3, 10);
+        for (int round = 0; round < 10; round++) {
+            next(present);
+            story.passMillis(3_000);
+        }
+        write(client, 1, 10);
+        story.passMillis(500);
+
+        assertThat(next(present).commits()).hasSize(1);
+        assertThatThrownBy(() -> next(away)).isInstanceOf(NotRetainedException.class);
+    }
+
+    @Test
+    void disksThatFillUpCostHistoryAndNoCommit() {
+        SimulatedClient client = story.connect();
+        FeedReader feed = open(client, "billing");
+        write(client, 5, 5_000);
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(100 << 20));
+        write(client, 30, 5_000);
+        story.passMillis(1_500);
+
+        assertThat(story.cluster.status().problems())
+                .filteredOn(problem -> problem.contains("disk is nearly full"))
+                .hasSize(3);
+        assertThatThrownBy(() -> next(feed)).isInstanceOf(NotRetainedException.class);
+
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(Long.MAX_VALUE));
+        story.passMillis(1_500);
+        FeedReader later = open(client, "later");
+        write(client, 2, 10);
+        story.passMillis(500);
+        assertThat(next(later).commits()).hasSize(2);
+    }
+
+    @Test
+    void aRecoveredClusterKnowsItsConsumersAndTellsThemThatItLacksTheEarlierHistory() {
+        SimulatedClient client = story.connect();
+        String position = open(client, "billing").position();
+        write(client, 3, 10);
+        client.process().kill();
+        List<SimulatedServer> servers = story.cluster.servers();
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.forEach(recovery::seal);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+
+        SimulatedClient successor = story.connect();
+        write(successor, 2, 10);
+        story.passMillis(500);
+        FeedReader feed = open(successor, "billing");
+        assertThatThrownBy(() -> feed.seek(position)).hasMessageContaining("restored or recovered");
+        feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
+                .oldestPosition());
+        assertThat(next(feed).commits()).hasSize(2);
+    }
+
+    @Test
+    void followersServeTheFeed() {
+        write(story.connect(), 20, 5_000);
+        SimulatedClient client = story.connect();
+        Set<Integer> asked = new TreeSet<>();
+        var unused = Wiretap.lose(story.cluster, (to, message) -> {
+            if (message instanceof ToHistory.Read) {
+                asked.add(to.server());
+            }
+            return false;
+        });
+
+        assertThat(next(open(client, "billing")).commits()).isNotEmpty();
+        assertThat(asked).isNotEmpty().doesNotContain(story.leaderOf("share0").id());
+    }
+
+    private void write(SimulatedClient client, int commits, int bytes) {
+        SharedMap<String, String> blobs = client.share("share0").map("blobs", String.class);
+        for (int i = 0; i < commits; i++) {
+            String value = story.audit.uniqueValue() + "x".repeat(bytes);
+            assertThat(story.await(
+                            client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, "key", value))))
+                    .isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    private void restartWith(HistorySettings settings) {
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.setHistory(settings);
+            store.kill();
+            store.start();
+        }
+        story.cluster.awaitReady();
+    }
+
+    private FeedReader open(SimulatedClient client, String consumer) {
+        return story.await(client.hawser().feeds().open(consumer, "share*", Feed.Start.OLDEST));
+    }
+
+    private FeedBatch next(FeedReader feed) {
+        return feed.take(story.await(feed.askForPage(HistoryPage.MAX_BYTES)));
+    }
+
+    private List<FeedCommit> judge() {
+        return new FeedAudit(story.cluster, new Dice(1)).judge(story.audit);
+    }
+}
