@@ -94,7 +94,7 @@ make_cluster() {
   set_up 2 b
   set_up 3 c
   for n in 1 2 3; do ${1:-true} $n; done
-  init 1 --replicas 3 --zones 2=b,3=c
+  init 1 --replicas 3 --groups 6 --zones 2=b,3=c
   enable 1 2 3
   whole
 }

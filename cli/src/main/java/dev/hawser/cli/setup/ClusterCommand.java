@@ -89,7 +89,7 @@ public final class ClusterCommand {
                 description = "1, 3 or 5. By default 3, if the servers suffice.")
         private @Nullable Integer replicas;
 
-        @Option(names = "--groups", paramLabel = "N", description = "By default two for each server.")
+        @Option(names = "--groups", paramLabel = "N", description = "Data groups. By default 1.")
         private @Nullable Integer groups;
 
         @Option(names = "--gateways", paramLabel = "N", description = "Servers that are only gateways.")

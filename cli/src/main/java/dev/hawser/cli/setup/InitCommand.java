@@ -24,8 +24,11 @@ public final class InitCommand extends PrintingCommand {
     @Option(names = "--replicas", paramLabel = "N", description = "Copies of everything: 1, 3 or 5.")
     private int replicas = 3;
 
-    @Option(names = "--groups", paramLabel = "N", description = "Groups to spread shares over; 0 suits the servers.")
-    private int groups;
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description = "Data groups. One is fastest, until its leader has too much to do.")
+    private int groups = 1;
 
     @Option(
             names = "--placement",

@@ -42,7 +42,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts one server, which is all that most tests need, and waits until it is ready. */
     public static TestCluster start() {
-        return start(ClusterPlan.servers(1).groups(2));
+        return start(ClusterPlan.servers(1));
     }
 
     /** Starts that many servers, with three replicas if they suffice, and waits until they are ready. */

@@ -23,7 +23,7 @@ public final class ClusterPlan {
     final Map<String, String> settings = new LinkedHashMap<>();
     final List<String> jvmOptions = new ArrayList<>();
     int replicas;
-    int groups;
+    int groups = 1;
     SharePlacement placement = SharePlacement.NEIGHBOURS;
     int gateways;
     int spares;
@@ -37,10 +37,9 @@ public final class ClusterPlan {
     private ClusterPlan(int servers) {
         this.servers = atLeast(1, servers, "servers");
         this.replicas = servers >= 3 ? 3 : 1;
-        this.groups = 2 * servers;
     }
 
-    /** Plans servers that are both store and gateway, with two groups each, and three replicas if they suffice. */
+    /** Plans servers that are both store and gateway, with one data group, and three replicas if they suffice. */
     public static ClusterPlan servers(int count) {
         return new ClusterPlan(count);
     }

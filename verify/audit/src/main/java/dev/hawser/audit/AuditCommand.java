@@ -95,8 +95,11 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--servers", description = "Its servers, if more than the replicas.")
     private int servers = 3;
 
-    @Option(names = "--groups", description = "Its groups at the start, over which six shares are dealt.")
-    private int groups = 5;
+    @Option(
+            names = "--groups",
+            description =
+                    "Its groups at the start, over which six shares are dealt. Without it: 1 for an even seed without --moves, and else 5.")
+    private @Nullable Integer groups;
 
     @Option(
             names = "--zones",
@@ -151,7 +154,8 @@ public final class AuditCommand implements Callable<Integer> {
         if (replicas != 3 && replicas != 5) {
             throw new IllegalArgumentException("--replicas must be 3 or 5.");
         }
-        Layout layout = new Layout(Math.max(servers, replicas), replicas, groups, zones, secure);
+        int groupCount = groups != null ? groups : seed % 2 == 0 && !moves ? 1 : 5;
+        Layout layout = new Layout(Math.max(servers, replicas), replicas, groupCount, zones, secure);
         if (zones != 0 && (zones < 3 || layout.servers() % zones != 0)) {
             throw new IllegalArgumentException("--zones must be at least 3, and divide the number of servers.");
         }

@@ -31,7 +31,10 @@ final class LocalClusterOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Replicas of each group: 1, 3 or 5. Default: 3.")
     private @Nullable Integer replicas;
 
-    @Option(names = "--groups", paramLabel = "N", description = "Groups. Default: two for each server.")
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description = "Data groups. Default: 1, and 6 for a fault that needs several.")
     private @Nullable Integer groups;
 
     @Option(names = "--placement", paramLabel = "neighbours|spread", description = "As for 'hawser init'.")
@@ -62,6 +65,11 @@ final class LocalClusterOptions {
         boolean grows = plan.fault() == Plan.Fault.ADD_STORES;
         if (servers == 0) {
             servers = grows || plan.fault() == Plan.Fault.LOSE_GROUP ? 6 : 3;
+        }
+        if (grows
+                || plan.fault() == Plan.Fault.LOSE_GROUP
+                || plan.fault() == Plan.Fault.SLOW_SERVER
+                || plan.fault() == Plan.Fault.MOVE_HOT_SHARE) {
             groups = Objects.requireNonNullElse(groups, 6);
         }
         if (grows) {

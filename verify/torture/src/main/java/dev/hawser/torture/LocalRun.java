@@ -36,7 +36,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
      * @param zones how many zones the servers are dealt out to, or 0
      * @param changes whether an operator changes its machines
      */
-    record Shape(int servers, int replicas, int zones, boolean changes) {}
+    record Shape(int servers, int replicas, int groups, int zones, boolean changes) {}
 
     void perform() throws IOException {
         try (var network = new Network();
@@ -69,7 +69,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
                 nemesis.withoutAZone(referee::demandService);
             } else if (shape.changes) {
                 changes.next();
-            } else if (round % 2 == 0) {
+            } else if (round % 2 == 0 && shape.groups > 1) {
                 moves.during(nemesis::round);
             } else {
                 nemesis.round();
@@ -86,6 +86,7 @@ record LocalRun(Path folder, Shape shape, Duration duration, Load load, Diary di
     private ClusterPlan plan(Network network) {
         return ClusterPlan.servers(shape.servers)
                 .replicas(shape.replicas)
+                .groups(shape.groups)
                 .zones(shape.zones)
                 .spares(shape.changes ? SPARES : 0)
                 .setting("threads.store", "2")

@@ -44,6 +44,13 @@ public final class TortureCommand implements Callable<Integer> {
     private @Nullable Integer servers;
 
     @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description =
+                    "How many data groups there are. Without it: one for an even seed without --changes, and else two for each server.")
+    private @Nullable Integer groups;
+
+    @Option(
             names = "--zones",
             paramLabel = "N",
             description =
@@ -73,6 +80,9 @@ public final class TortureCommand implements Callable<Integer> {
         if (zones != 0 && (zones < replicas || zones > serverCount)) {
             throw new IllegalArgumentException("--zones must be at least --replicas, and at most --servers");
         }
+        if (changes && groups != null) {
+            throw new IllegalArgumentException("--changes needs groups for every server, so leave --groups out");
+        }
         PrintWriter out = spec.commandLine().getOut();
         Path folder = keep == null ? Folders.createTemporary() : keep;
         Load load = options.prepare(folder.resolve("history"));
@@ -83,7 +93,8 @@ public final class TortureCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--zones must leave a majority of the servers when any one zone is lost");
         }
-        var shape = new LocalRun.Shape(serverCount, replicas, zones, changes);
+        int groupCount = groups != null ? groups : load.seed() % 2 == 0 && !changes ? 1 : 2 * serverCount;
+        var shape = new LocalRun.Shape(serverCount, replicas, groupCount, zones, changes);
         new LocalRun(folder.resolve("cluster"), shape, options.duration, load, diary).perform();
         boolean clean = judge.acquits(load.history(), out);
         if (clean && keep == null) {

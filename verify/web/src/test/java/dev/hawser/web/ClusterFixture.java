@@ -37,7 +37,7 @@ public final class ClusterFixture {
     }
 
     private static void servePlain() throws Exception {
-        try (TestCluster cluster = TestCluster.start()) {
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1).groups(2))) {
             var cargo = new Cargo(cluster.connect());
             var player = new ScriptPlayer(cluster.connect());
             converse(cluster.addresses(), words -> switch (words[0]) {
@@ -52,7 +52,8 @@ public final class ClusterFixture {
     }
 
     private static void serveSecured() throws Exception {
-        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1).secured())) {
+        try (TestCluster cluster =
+                TestCluster.start(ClusterPlan.servers(1).groups(2).secured())) {
             TrialSecurity security = cluster.folder().security().orElseThrow();
             converse(
                     cluster.addresses(),
@@ -66,7 +67,7 @@ public final class ClusterFixture {
     }
 
     private static void serveReplicated() throws Exception {
-        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).jvmOptions("-Xmx512m"));
+        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).groups(6).jvmOptions("-Xmx512m"));
                 Hawser hawser = Hawser.connect(cluster.addresses())) {
             var contender = new Contender(hawser);
             converse(cluster.addresses(), words -> switch (words[0]) {
@@ -83,7 +84,8 @@ public final class ClusterFixture {
     }
 
     private static void serveSecuredPort(Path console) throws Exception {
-        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).secured().jvmOptions("-Xmx512m"));
+        try (var cluster = LocalCluster.start(
+                        ClusterPlan.servers(3).groups(6).secured().jvmOptions("-Xmx512m"));
                 Hawser hawser = Access.to(cluster).builder().connect()) {
             TrialSecurity security = cluster.folder().security().orElseThrow();
             var harbour = new Harbour(cluster, System.out::println);

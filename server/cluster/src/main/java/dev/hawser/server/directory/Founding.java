@@ -8,7 +8,7 @@ import java.util.List;
  * @param cluster a random number other than 0
  * @param members the first servers; every store among them must start before all groups can
  * @param replicas how many copies of each group there are: 1, 3 or 5
- * @param groups how many groups hold shares, or 0 for the default
+ * @param groups how many groups hold shares
  * @param forRestore whether the cluster serves nothing until a backup has been restored into it
  */
 public record Founding(
@@ -19,8 +19,6 @@ public record Founding(
         SharePlacement placement,
         boolean forRestore,
         Secret secret) {
-    private static final int FEWEST_DEFAULT_GROUPS = 6;
-    private static final int DEFAULT_GROUPS_PER_STORE = 2;
 
     /** The most groups that a cluster can have. Every gateway follows every group that is in use. */
     public static final int MAX_GROUPS = 256;
@@ -28,9 +26,6 @@ public record Founding(
     public Founding {
         members = List.copyOf(members);
         int stores = (int) members.stream().filter(Member::store).count();
-        if (groups == 0) {
-            groups = Math.min(MAX_GROUPS, Math.max(FEWEST_DEFAULT_GROUPS, DEFAULT_GROUPS_PER_STORE * stores));
-        }
         check(cluster != 0, "a cluster's id cannot be 0");
         check(replicas == 1 || replicas == 3 || replicas == 5, "a cluster has 1, 3 or 5 replicas, not " + replicas);
         check(

@@ -23,7 +23,7 @@ public final class Founder {
     /**
      * Writes a new cluster's directory to one server's empty data folder. Its members are that server and its seeds.
      *
-     * @param groups how many groups hold shares, or 0 for the default
+     * @param groups how many groups hold shares
      * @param zones the zones of the other members by id, as far as they have any
      * @throws StartupException if the folder is in use, or the numbers don't fit together
      */
