@@ -220,6 +220,36 @@ class FollowersFeedTest {
     }
 
     @Test
+    void aTurnAtAGatewayThatAFollowerFeedsWaitsForNoClock() {
+        crowd();
+        List<Writer> rivals = writers.subList(3, 7).stream()
+                .map(beside -> new Writer(
+                        story, story.shares, List.of(story.cluster.gateways().get(writers.indexOf(beside)))))
+                .toList();
+        Map<Integer, Long> fedTimes = new TreeMap<>();
+        List<Boolean> wereFedInTime = new ArrayList<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            for (Message message : Wiretap.unpack(to, parcel)) {
+                if (message instanceof ToHub.Feed feed) {
+                    fedTimes.put(to.server(), feed.closed().last());
+                } else if (message instanceof ToLane.TurnReady grant && to.server() != leader) {
+                    story.cluster.timeline().after(1_000, () -> wereFedInTime.add(fedTimes.getOrDefault(to.server(), 0L) >= grant.time()));
+                }
+            }
+            return true;
+        });
+        // The key changes before it is hot, since a shortcut would bypass the followers.
+        for (int key = 0; key < 15; key++) {
+            String name = "contended-" + key;
+            rivals.forEach(rival -> rival.client.when(
+                    rival.client.hawser().runAsync(tx -> rival.rewrite(tx, "share0", name)), (outcome, failure) -> {}));
+            story.passMillis(40);
+        }
+
+        assertThat(wereFedInTime).hasSizeGreaterThan(10).containsOnly(true);
+    }
+
+    @Test
     void aStallOfTheLogSendsNoHubToTheLeader() {
         crowd();
         Map<Integer, Integer> before = sources();

@@ -16,6 +16,8 @@ public final class FollowerFeeds {
     /** Hubs soon leave a follower that lags, and the leader then sends their votes again. */
     private static final int MAX_HELD_BYTES = 4 << 20;
 
+    private static final int OVERHEAD_BYTES = 64;
+
     private final GroupContext context;
     private final GroupState state;
     private final Feeds feeds;
@@ -43,7 +45,7 @@ public final class FollowerFeeds {
             feeds.stopFeeding(server);
         } else if (message instanceof ToGroup.PassOn passOn && heldBytes < MAX_HELD_BYTES) {
             held.add(passOn);
-            heldBytes += passOn.votes().length();
+            heldBytes += OVERHEAD_BYTES + passOn.votes().length();
             passOn();
         }
     }
@@ -66,7 +68,7 @@ public final class FollowerFeeds {
     private void passOn() {
         while (!held.isEmpty() && held.element().index() <= state.index()) {
             ToGroup.PassOn passOn = held.remove();
-            heldBytes -= passOn.votes().length();
+            heldBytes -= OVERHEAD_BYTES + passOn.votes().length();
             feeds.onAwaitedAt(passOn.gateway());
             passOn.sendBy(context.courier());
         }

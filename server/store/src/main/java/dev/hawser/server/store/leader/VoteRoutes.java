@@ -34,6 +34,7 @@ final class VoteRoutes {
     private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
     private Timer flushing = Timer.NONE;
     private boolean isPaced;
+    private boolean isHurryPosted;
 
     private static final class Route {
         final int follower;
@@ -76,7 +77,30 @@ final class VoteRoutes {
         } else if (gathered.isEmpty()) {
             context.loop().execute(this::flush);
         }
-        voted.write(gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES)));
+        voted.write(gatheredFor(lane));
+    }
+
+    /** Has a gateway fed at once, as the holder of a turn waits there for its view. */
+    void hurryFeedTo(Mailbox lane) {
+        if (!byGateway.containsKey(lane.server())) {
+            feeds.onAwaitedAt(lane.server());
+            return;
+        }
+        // A follower feeds a gateway before it passes votes on, even if there are none.
+        gatheredFor(lane);
+        if (!isHurryPosted) {
+            isHurryPosted = true;
+            context.loop().execute(() -> {
+                isHurryPosted = false;
+                flush();
+                replica.announceCommits(true);
+                setPaced(isPaced);
+            });
+        }
+    }
+
+    private ByteWriter gatheredFor(Mailbox lane) {
+        return gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES));
     }
 
     /** Sends the followers the votes that have been gathered. */
