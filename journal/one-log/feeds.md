@@ -1,23 +1,24 @@
 # A quiet leader
 
-**This is not in the product.** [feeds.patch](feeds.patch) has it, and applies to commit 49ff34d6 with `git apply`. It has run only in the simulation, and one old story fails with it.
-
 ## The problem
 
 For each batch a leader sends every gateway a feed and its votes, so its packets are batches times gateways, and a quicker disk makes them more.
-With 20 gateways and 15,000 commits a second that is 20,000 packets and 14 MB a second, of which the log takes 2,600 packets. With the patch it is 3,900 and 2.5 MB.
+With 20 gateways and 15,000 commits a second that is 20,000 packets and 14 MB a second, of which the log takes 2,600 packets. Now it is 2,500 packets and 2.9 MB.
 
 ## The design
 
-**The leader says when it is crowded** (`Crowding`): when 200 commits in a tick have joined a batch that had one already, and until that halves. It sends `Crowded` with its answer to each hub's round,
-and the hub believes it for three ticks. Only a sole data group says so, and never to its own server's hub. Everything but step 3 depends on that word, so an idle system, a lone writer and several groups go the old way.
+All of it is for a sole data group. Several groups go the old way.
 
-1. **Followers feed** (`FeedSource`, `FollowerFeeds`). A hub takes its own server's replica if that follows. The other gateways are dealt out by id to the followers whose heartbeats say that they are fit to lead.
-   All replicas have the same tail, so a change of source is a rewind. The hub returns to the leader after 20 ms of silence, or if its feed has not reached the time that the leader named a tick ago.
-   It then shuns that follower for 1 s or 10 s, and tries another at its next tick.
-2. **A vote travels behind its entry** (`VoteRoutes`). The hub tells the leader its source (`FedBy`). The leader sends that follower the gateway's votes (`PassOn`), and the follower passes each on once it has fed its index. No stored byte changes.
-3. **One group pledges nothing.** Its feed has the logged closed times, and a `Want` above them gets a batch. Headroom and lag arise only from waits for other groups, so their code is untouched.
-4. **Lanes gather attempts** (`Gathering`) for up to 2 ms. An attempt that has a turn does not wait, nor does one that only reads.
+The leader counts the commits that join a batch which has one already (`Crowding`). From 200 in a tick, and until that halves, it may spare itself in two ways, and says so with its answer to each hub's round.
+The group is **paced** while two thirds of the writing processes make at most four attempts in a tick. It is **crowded** while it is paced, or six gateways send attempts.
+
+1. **In a crowded group, followers feed** (`FeedSource`, `FollowerFeeds`). A hub takes its own server's replica if that follows, and the other gateways are dealt out by id. All replicas have the same tail, so a change of source is a rewind.
+   A hub leaves a follower if its feed does not reach the time in the leader's answer within 20 ms, plus what that answer took. After 10 ms of silence it asks early. It shuns the follower for half a second, and twice as long at each relapse, up to 16 s.
+2. **Votes travel behind their entries** (`VoteRoutes`). The leader sends the follower each lane's votes as one block of bytes (`PassOn`), which the follower passes on once it has fed their index.
+   In a paced group they go with the next batch, from which the follower learns of the commit. Otherwise the commit is announced at once.
+3. **In a paced group, lanes send every 4 ms** (`Gathering`) **and batches are 2 ms apart.** 64 attempts, or 256 commands, go at once. An attempt with a turn waits for neither clock, nor does one that only reads. A grant has the follower feed its gateway at once.
+4. **A hub at which nobody waits is fed every 4 to 8 ms,** at any load (`Feeds`). A vote, a grant or the leader's answer to a round or a `Want` brings the feed with it.
+5. **One group pledges nothing.** Its feed has the logged closed times, and a `Want` above them gets a batch.
 
 | Trap | How it is met | Story in `FollowersFeedTest` |
 |---|---|---|
@@ -26,11 +27,14 @@ and the hub believes it for three ticks. Only a sole data group says so, and nev
 | It pledges | `Feeds.ofFollower` has only the state's closed times | None: it cannot reach `Stamps` |
 | It proves freshness, or calls a bookmark lost | It takes three kinds of message, and none has a bookmark. Rounds, checks, copies and `Judge` go to the leader | `underLoad...`, `...FallsSlowlyBehind...` |
 | It makes a hub copy its shares again | It never sends `FeedStart`. If its tail lacks a step it is silent, and the leader decides | Each fault's story demands no `AskCopy`. None has a short tail |
-| It has another history | The hub compares the era of each piece with its own, as before | None. See the open question below |
+| It has another history | The hub compares the era of each piece with its own, and takes a copy only of the era of its feed | `JoiningTest.aCopyOfAnotherEra...`. None has a real rollback |
+| The leader stalls, and all hubs flee to it | A follower is judged only after the leader has answered | `aStallOfTheLog...` |
+| Pacing throttles a closed loop | Only occasional writers bring it on | `writersThatGoFlatOut...` |
+| A turn waits for a clock | A grant hurries the feed | `aTurnAtAGateway...` |
 | It dies with votes in hand | The leader keeps those above the hub's index, and sends them directly when the hub leaves. A repeated attempt is answered directly | `aFollowerThatDies...` |
 | It lags, but is never silent | The leader's answers to rounds are the measure | `...FallsSlowlyBehind...` |
 | It hears of a lone commit 2 ms late | Only a crowded group uses followers | `aLoneWriter...`, `hubsReturn...` |
-| Shortcuts need the leader's own hub | That hub is never told `Crowded`, and has no followers to choose from | `underLoad...` |
+| Shortcuts need the leader's own hub | That hub has no followers to choose from | `underLoad...` |
 | The leader changes | The hub starts again with the new leader | `aNewLeader...` |
 
 ### From one group to two
@@ -41,9 +45,11 @@ and a view of both groups waits for the next batch. **A new leader must go on st
 
 ## What each step gains
 
-`Packets.java`, which the patch adds to this folder, counts in the simulation, on 50281e49: three stores, 20 gateways apart, and 15,000 commits a second at random moments, for one second. All gateways hold the one share.
-The parcels for one server at one instant count as one packet, whatever their size. Each range is of three seeds. Compile it against the simulation's test classes, and give it `1,20,15000,0,1` (groups, gateways, rate, hot writers, seed).
+[Packets.java](Packets.java) counts in the simulation: three stores, 20 gateways apart, and 15,000 commits a second at random moments, for one second. All gateways hold the one share.
+The parcels for one server at one instant count as one packet, whatever their size. Compile it against the simulation's test classes, and give it `1,20,15000,0,1,120` (groups, gateways, rate, hot writers, seed, processes).
 Processors cost no time there, so **the table shows what a step adds in hops, and not what it saves in work.**
+
+The first design, on 50281e49, gathered for 2 ms and did not pace batches. Each range is of three seeds.
 
 | | Leader's packets out | In | MB out | Confirmed p50, ms | p99 |
 |---|---|---|---|---|---|
@@ -53,13 +59,23 @@ Processors cost no time there, so **the table shows what a step adds in hops, an
 | Gathering alone | 20,023 to 20,245 | 10,650 to 10,680 | 13.9 to 14.1 | 4.33 to 4.36 | 6.15 to 6.19 |
 | **All** | **3,831 to 3,892** | **10,615 to 10,636** | 2.4 to 2.5 | 4.81 to 4.82 | 6.61 to 6.67 |
 
-- With six writers of a hot key besides, 21,192 to 21,289 packets become 5,546 to 5,614. The key makes 281 to 284 commits a second either way.
-- A lone writer takes 2.80 and 2.81 ms before, and 2.79 and 2.83 after. Step 3 saves it nothing that can be told from chance.
-- Three groups at 5,000 commits a second gave the very same counts and times before and after, in one seed.
-- At 60,000 a second, in one seed, the simulated log does not keep up either way: 51,945 commits before and 57,944 after. Packets in fall from 52,484 to 12,654.
-- On 3bed05ac, which has several batches in flight, one seed gave 4,020 packets out and 10,627 in, and a p50 of 4.88 ms.
-- **A writer does not always hear and see its commit in one packet.** Under load 82% of the verdicts share a packet with a frame (77% before), and a lone writer's 78% (82% before). That is one seed each, and the older figures are of 50281e49.
-  The feed goes to the hub's loop and the vote to a lane's, and they race. To end that, send the votes to the hub with the feed, and let it hand them to the lanes once it has closed their time. That is not built.
+Today's design, in one seed each. Of the packets out, 750 are heartbeats and answers to rounds. The first two rows had the simulation's tiny appends, which add some of the log's packets.
+
+| | Leader's packets out | In | Confirmed p50, ms | p99 |
+|---|---|---|---|---|
+| The leader feeds all, after every batch | 20,156 | 16,541 | 3.47 | 4.70 |
+| Step 4 alone | 13,398 | 16,419 | 3.51 | 4.74 |
+| **Crowded** | 4,301 | 16,453 | 3.92 | 5.09 |
+| **And paced** | **2,489** | **6,672** | 7.16 | 9.82 |
+| Paced, but lanes send every 2 ms | 2,509 | 9,627 | 6.18 | 7.98 |
+| Paced, but commits are announced at once | 3,261 | 6,676 | 6.27 | 9.02 |
+| Paced, beside six writers of a hot key with no shortcut | 3,908 | 7,892 | 6.65 | 9.57 |
+
+- The two rows with "but" each give back a millisecond for a third to a half more packets. An ordinary commit has tens of milliseconds to spare, and the hot object none, so the fewer packets won. Only many machines can confirm that.
+- Step 4 takes a lone writer from 8,478 packets to 5,904, at 2.80 and 2.82 ms. At 1,000 commits a second it takes 15,815 to 7,165.
+- Step 5 saves a lone writer nothing that can be told from chance.
+
+On real processes, `peak --scale 0.03 --rate 2.5 --writers 4 --gateways 2 --groups 1` kept its 4,400 commits a second with no violation while a follower was frozen for 6 s. The longest stall was 433 ms, on four cores of an overloaded machine.
 
 ## What failed, and the options that were not built
 
@@ -68,31 +84,13 @@ Processors cost no time there, so **the table shows what a step adds in hops, an
 - **Followers always feed:** a lone commit would be seen a hop later, and cost two notices of the commit.
 - **The hub judges the load by its feed:** one quick writer looks like a crowd. Only the leader sees how many commits share a batch.
 - **Followers read verdicts off the log:** it would spare `PassOn`, which is 1,650 packets. But the log would have to name the lane, and a stale read's no is not in it.
+- **Pacing by the rate alone** would cut sixteen processes that go flat out to about a quarter of their rate, by arithmetic. It also made `BoundedMemoryTest.steadyOverwrites...` overshoot, whose one writer sends bursts. That writer is no longer paced.
+- **One level for both** left twenty busy services with all 20,000 packets, as they are not occasional. Hence the two levels.
+- **Twenty fixed milliseconds of silence** made hubs flee a sound follower whenever the log was slow.
+- **Pacing at first took a hot key from 276 commits a second to 185,** where its writers had no shortcut. The attempt waited for nothing, but the next holder's view waited for two clocks. With the hurried feed it makes 312, against 314 unpaced.
 
-## What was run
+## Open
 
-| On | What | Result |
-|---|---|---|
-| 50281e49 | 100 seeds as drawn, and 200 forced* | All pass |
-| bcca427d | The tests of the store, the gateway and `server.peers` (365), and all of the simulation's (845, with its seeds) | **One fails** |
-| 3bed05ac | 60 seeds as drawn, 150 forced*, `FollowersFeedTest`, `OneGroupTest`, `BoundedMemoryTest` | **The same one fails** |
-| 49ff34d6 | The linters on the simulation and all that it needs, and `FollowersFeedTest` | All 9 pass |
-
-*With edits that are not in the patch: one group, `crowdedCommits` 0, three ticks of silence, and 1 s of shunning for a lag.
-
-**The failure** is `BoundedMemoryTest.steadyOverwritesAreRefusedBefore...`: outcomes take 2,834,595 bytes on the first of those commits and 2,802,573 on the second, where less than 2,796,202 is demanded. Without the gathering it passes.
-The cause has not been found. One guess is that gathering changes how many writes are taken before the heap is known to be full.
-
-Four stories were each shown to fail with their mechanism removed: the role, the rule for lag, the votes that are sent again, and the limit to a sole group.
-**Not run:** real processes, any benchmark, torture, the tests of `server/host` (so not `FormatsTest` or the saved folders), the clients' tests, and the check for duplicates.
-
-## Open, in the order in which to do it
-
-1. Mend the story that fails, or leave the gathering out. **The 20 ms of silence are fixed.** When batches take longer, hubs flee a sound follower. At 60,000 a second the leader so still sent 19 MB, against 44 before. A pause of the leader, or one huge commit, sends all hubs to it at once. The limit should follow the usual gap between steps.
-2. **Measure on real processes before keeping the gathering.** It adds 0.9 ms, and saves only a third of the packets that come in at 15,000 a second. Each lane gathers by itself. The threshold of 200 and the 2 ms are guesses. A writer of a hot key without a shortcut also gets its view later.
-3. **A question of safety that no story asks.** After a majority has gone back to old disks, a follower that still has the lost commits could feed them to a hub whose newest copy came from the new leader. A deposed leader's late feed can do the same today,
-   and such a follower stops when it meets the new leader. Naming the era in `CopyChunk`, and comparing it when the feed reaches the copy's index, would close both.
-4. **Few drawn seeds reach the new code.** A seventh have one group, and their load is so thin that hubs soon leave a follower. Draw one group for half of them, and make the silence a setting that seeds draw.
-5. Raise the version of the peers' wire (kinds 71 and 72 to a group, 21 to a hub), and renew its fingerprint. Describe the sources in docs/design.md and `crowdedCommits` in [tunables.md](../tunables.md), and show each hub's source in the status.
-   The torture rig's `Sighting` and stories that lose `Voted` do not know `PassOn`.
-6. Of the 3,900 packets that are left, 2,500 are the log's and 1,650 carry votes, often at the same instant. Pacing the batches would cut both. Copies still come from the leader.
+- Each lane gathers by itself, on a common clock. Relaying attempts through followers would leave the leader about 2,000 packets in.
+- A mixed crowd is paced as a whole, so a process that goes flat out beside a port at its peak pays 3 ms for each commit.
+- Copies still come from the leader, and the status does not show a hub's source.

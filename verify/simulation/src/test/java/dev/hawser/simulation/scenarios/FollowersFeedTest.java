@@ -233,7 +233,11 @@ class FollowersFeedTest {
                 if (message instanceof ToHub.Feed feed) {
                     fedTimes.put(to.server(), feed.closed().last());
                 } else if (message instanceof ToLane.TurnReady grant && to.server() != leader) {
-                    story.cluster.timeline().after(1_000, () -> wereFedInTime.add(fedTimes.getOrDefault(to.server(), 0L) >= grant.time()));
+                    story.cluster
+                            .timeline()
+                            .after(
+                                    1_000,
+                                    () -> wereFedInTime.add(fedTimes.getOrDefault(to.server(), 0L) >= grant.time()));
                 }
             }
             return true;
