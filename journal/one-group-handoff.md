@@ -60,3 +60,6 @@ It would also spare the leader's server its hub's copies of all the holders' sha
 
 An entry's p99 is three to four times an ordinary commit's mean, there and on real processes, and the header gives way first. So the entries need quicker ordinary commits rather than other turns.
 We did not send their turns by the shortcut. That would save them hops, for about 3,000 more packets a second at the leader's server.
+
+The queues drain by themselves. After a pause of 400 ms at the simulated leader, both classes were at their usual times within 0.6 s with hops of 1.4 ms, and within 1.1 s with hops of 2.2.
+`storm --groups 1` with 400 writers, on four shared cores, made 315 commits a second with a fairness of 0.999, and 305 with `--fault pause-consoles`.
