@@ -208,7 +208,8 @@ public final class Server {
                         authenticator,
                         heap,
                         world.meters(),
-                        world.loop("hub"),
+                        // A lone lane would have to be woken by the hub for nearly every piece of the feed.
+                        lanes.size() == 1 ? lanes.get(0) : world.loop("hub"),
                         lanes)
                 : null;
         shutdown = new Shutdown(control, replicas, history, gateway, this::fallSilent);

@@ -20,6 +20,13 @@ public final class SpareWriters {
         return spare.isEmpty() ? new ByteWriter() : spare.pop();
     }
 
+    /** Keeps the writer for another message. Nobody else may have its array. */
+    public void giveBack(ByteWriter writer) {
+        if (spare.size() < mostKept) {
+            spare.push(writer.clear());
+        }
+    }
+
     /** Returns what is in the writer, and keeps the writer for another message. Nobody else may have its array. */
     public byte[] finish(ByteWriter writer) {
         if (spare.size() == mostKept) {

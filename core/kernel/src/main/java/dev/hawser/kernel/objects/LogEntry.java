@@ -35,6 +35,13 @@ public record LogEntry(long time, TxId id, Slice changes) {
         out.writeSlice(changes);
     }
 
+    /** Reads an entry as far as its changes, which follow their length, and returns its time. It allocates nothing. */
+    public static long readTime(ByteReader in) {
+        long time = in.readVarint();
+        TxId.skip(in);
+        return time;
+    }
+
     public static LogEntry read(ByteReader in) {
         return new LogEntry(in.readVarint(), TxId.read(in), in.readSlice());
     }

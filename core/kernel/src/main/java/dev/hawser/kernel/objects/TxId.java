@@ -23,6 +23,12 @@ public record TxId(long owner, long origin, long birth) implements Comparable<Tx
         out.writeVarint(owner).writeLong(origin).writeVarint(birth);
     }
 
+    static void skip(ByteReader in) {
+        in.readVarint();
+        in.skip(Long.BYTES);
+        in.readVarint();
+    }
+
     public static TxId read(ByteReader in) {
         return new TxId(in.readVarint(), in.readLong(), in.readVarint());
     }

@@ -37,10 +37,10 @@ final class Frame {
     private static final int BYTES_PER_POINT_BYTE = 16;
 
     private final long view;
-    private final Deque<Piece> pieces = new ArrayDeque<>();
+    private final Deque<Piece> pieces;
 
     /** For each of the pieces, the window that it keeps alive. */
-    private final Deque<Turnover.Version> versions = new ArrayDeque<>();
+    private final Deque<Turnover.Version> versions;
 
     /** Where the process stands in each share once it has the sections that have been made, unless it has been told. */
     private final Map<Integer, ToProcess.Progress> untoldPoints = new LinkedHashMap<>();
@@ -55,7 +55,9 @@ final class Frame {
     private boolean bulky;
     private boolean heldUp;
 
-    private Frame(long view) {
+    private Frame(long view, int mostPieces) {
+        pieces = new ArrayDeque<>(mostPieces);
+        versions = new ArrayDeque<>(mostPieces);
         this.view = view;
         oldestView = view;
     }
@@ -65,15 +67,16 @@ final class Frame {
      * download, a net change or a fresh copy.
      */
     static Frame of(Capture capture, long view, Function<Integer, @Nullable ResumePoint> resumePoints, Counts counts) {
-        var frame = new Frame(view);
-        for (Capture.Source source : capture.sourcesThrough(view)) {
+        List<Capture.Source> sources = capture.sourcesThrough(view);
+        var frame = new Frame(view, sources.size());
+        for (Capture.Source source : sources) {
             long oldView = source.oldView();
             ShareWindow window = source.window();
             Entries entries = window.tail().through(view);
             boolean needsAll =
-                    oldView == Capture.NO_COPY || oldView < window.base().horizon();
+                    oldView == Capture.NO_COPY || oldView < window.horizon();
             ResumePoint point = needsAll || oldView < window.baseTime() ? resumePoints.apply(source.share()) : null;
-            if (point != null && point.liesWithin(window.base().horizon(), view)) {
+            if (point != null && point.liesWithin(window.horizon(), view)) {
                 counts.netChanges++;
                 point.stretches().forEach(stretch -> frame.oldestView = Math.min(frame.oldestView, stretch.view()));
                 frame.addBase(NetChangePiece.resumed(point, window.base(), entries), window);

@@ -49,7 +49,7 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        Capture capture = Capture.of(open.shares(), view, movedCopies::needsFreshCopy);
+        Capture capture = Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy);
         if (capture == null) {
             return null;
         }
@@ -75,7 +75,7 @@ final class FrameMaker {
      */
     @Nullable
     Frame nextOnDemand(long view) {
-        Capture capture = hurry.pursue() ? Capture.of(open.shares(), view, movedCopies::needsFreshCopy) : null;
+        Capture capture = hurry.pursue() ? Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy) : null;
         if (capture == null || capture.highest() < capture.lowest()) {
             return null;
         }

@@ -218,8 +218,10 @@ public final class FrameStream {
                     || share.tap().progress().isFeedStalled()
                     || routes.seemsLeaderless(share.group()));
         }
+        if (open.unreachableGroup() == null && aside.unreachableGroup() == null) {
+            return List.of();
+        }
         return Stream.of(open, aside)
-                .filter(set -> set.unreachableGroup() != null)
                 .flatMap(set -> set.idsOf(share -> share.tap().unreachableGroup() != null).stream())
                 .toList();
     }
@@ -244,6 +246,13 @@ public final class FrameStream {
         if (hurry.addBehindAnother(commit.time())) {
             // An earlier commit's frame is about to leave, and a busy process would else cost two packets for each.
             outlet.sendWithNext(commit);
+        } else if (commit.time() > view && open.groups().length == 1) {
+            // No other group can hold the view back, so the frame is as near as the verdict. The beat bounds the wait.
+            outlet.sendWithNext(commit);
+            hurry.add(commit.time());
+            if (hurry.pursue()) {
+                stir();
+            }
         } else {
             outlet.send(commit);
             hurry(commit.time());
@@ -415,7 +424,7 @@ public final class FrameStream {
         }
         outlet.release();
         if (!joins.isEmpty() || writer.isUnderWay() || !cadence.canSkipBeat()) {
-            advance(true);
+            outlet.flushAfter(() -> advance(true));
         }
     }
 

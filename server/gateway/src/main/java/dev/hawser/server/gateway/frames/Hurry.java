@@ -48,8 +48,11 @@ final class Hurry {
 
     /** Tells whether a frame could reach the lowest time now. If not, the stream is woken when one can. */
     boolean pursue() {
+        if (!isOn()) {
+            return false;
+        }
         open.want(routes, highest);
-        boolean reachable = isOn() && open.closed() >= lowest;
+        boolean reachable = open.closed() >= lowest;
         if (!reachable) {
             awaitClosed();
         }
@@ -59,7 +62,9 @@ final class Hurry {
     /** Goes on with the times that the process's new view has not reached. */
     void onView(long view) {
         lowest = highest > view ? Math.max(lowest, view + 1) : Alarm.NEVER;
-        if (isOn() && open.size() == 0) {
+        if (!isOn()) {
+            cancel();
+        } else if (open.size() == 0) {
             routes.loop().execute(wake);
         } else {
             open.want(routes, highest);
@@ -69,10 +74,11 @@ final class Hurry {
 
     void cancel() {
         closedWait.cancel();
+        closedWait = Timer.NONE;
     }
 
     private void awaitClosed() {
         closedWait.cancel();
-        closedWait = isOn() ? pacer.whenClosed(open.hindmost(), lowest, wake) : Timer.NONE;
+        closedWait = pacer.whenClosed(open.hindmost(), lowest, wake);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareTap;
@@ -16,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Some shares that are held for a session, and their groups. */
 final class ShareSet {
-    private final Map<Integer, OpenShare> byId = new LinkedHashMap<>();
+    private final Map<Integer, OpenShare> inOrder = new LinkedHashMap<>();
+
+    /** The same shares, for the look-ups of every attempt. */
+    private final IntMap<OpenShare> byId = new IntMap<>();
+
     private OpenShare @Nullable [] shares;
     private GroupProgress @Nullable [] groups;
 
@@ -25,6 +30,7 @@ final class ShareSet {
 
     /** Takes over the hold on the share. */
     void add(OpenShare share) {
+        inOrder.put(share.id(), share);
         release(byId.put(share.id(), share));
         sealTime = Math.max(sealTime, share.tap().sealTime());
     }
@@ -35,7 +41,7 @@ final class ShareSet {
         if (share == null || share.tap().latest().equals(share.tap())) {
             return false;
         }
-        byId.remove(id);
+        take(id);
         add(new OpenShare(share.entry(), share.tap().latest(), share.writable(), share.forAnOperator()));
         return true;
     }
@@ -49,12 +55,12 @@ final class ShareSet {
     }
 
     void remove(int id) {
-        release(byId.remove(id));
+        release(take(id));
     }
 
     /** Hands the hold on a share over to another set, if this one has it. */
     void moveTo(ShareSet other, int id) {
-        OpenShare share = byId.remove(id);
+        OpenShare share = take(id);
         if (share != null) {
             release(null);
             other.add(share);
@@ -69,9 +75,15 @@ final class ShareSet {
 
     /** Changes the rights, and keeps the holds. */
     void allowWriting(Predicate<String> writable) {
-        byId.replaceAll((id, share) -> new OpenShare(
+        inOrder.replaceAll((id, share) -> new OpenShare(
                 share.entry(), share.tap(), writable.test(share.entry().name()), share.forAnOperator()));
+        inOrder.forEach(byId::put);
         shares = null;
+    }
+
+    private @Nullable OpenShare take(int id) {
+        inOrder.remove(id);
+        return byId.remove(id);
     }
 
     private void release(@Nullable OpenShare gone) {
@@ -93,7 +105,7 @@ final class ShareSet {
 
     OpenShare[] shares() {
         if (shares == null) {
-            shares = byId.values().toArray(OpenShare[]::new);
+            shares = inOrder.values().toArray(OpenShare[]::new);
         }
         return shares;
     }
@@ -110,7 +122,7 @@ final class ShareSet {
 
     GroupProgress[] groups() {
         if (groups == null) {
-            groups = byId.values().stream()
+            groups = inOrder.values().stream()
                     .map(share -> share.tap().progress())
                     .distinct()
                     .toArray(GroupProgress[]::new);
@@ -120,7 +132,7 @@ final class ShareSet {
 
     /** Returns the lowest closed time among the shares, or the highest of all times if there are none. */
     long closed() {
-        return Capture.closedTimeOf(shares());
+        return Capture.closedTimeOf(shares(), groups());
     }
 
     /** Returns a time that lies below no seal of these shares, or 0 if there are no shares. */
@@ -130,16 +142,14 @@ final class ShareSet {
 
     /** Returns the share with the lowest closed time. There must be one. */
     ShareTap hindmost() {
-        ShareTap hindmost = shares()[0].tap();
-        long lowest = Long.MAX_VALUE;
+        long lowest = closed();
         for (OpenShare share : shares()) {
-            long closed = share.tap().closed();
-            if (closed < lowest) {
-                lowest = closed;
-                hindmost = share.tap();
+            if (share.tap().closed() == lowest) {
+                return share.tap();
             }
         }
-        return hindmost;
+        // The hub has moved on meanwhile. Whoever waits for the wrong share is woken early, and looks again.
+        return shares()[0].tap();
     }
 
     /** Returns a round such that the view holds every commit to these shares confirmed before the round began. */
@@ -181,10 +191,12 @@ final class ShareSet {
 
     @Nullable
     GroupProgress unreachableGroup() {
-        return Arrays.stream(shares())
-                .map(share -> share.tap().unreachableGroup())
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        for (OpenShare share : shares()) {
+            GroupProgress group = share.tap().unreachableGroup();
+            if (group != null) {
+                return group;
+            }
+        }
+        return null;
     }
 }

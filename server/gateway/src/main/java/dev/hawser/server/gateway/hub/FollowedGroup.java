@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.bytes.Slice;
+import java.util.Arrays;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -247,21 +250,7 @@ final class FollowedGroup {
             copier.leaderChanged();
         }
 
-        for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
-            int id = in.readInt();
-            HeldShare share = shares.get(id);
-            FedEntry entry = FedEntry.read(feed.index(), feed.entries(), in);
-            invariant(
-                    entry.time() > closed.ofShare(id), "an entry at %s is fed after its time has closed", entry.time());
-            if (share != null && entry.entry().isEnd()) {
-                markDeleted(share.tap(), entry.time());
-            } else if (share != null) {
-                if (!share.hasUnclosed()) {
-                    unclosed.add(share);
-                }
-                share.take(entry);
-            }
-        }
+        sortIntoShares(feed);
         for (Seal seal : feed.seals()) {
             HeldShare share = shares.get(seal.share());
             if (share != null && seal.move() > share.tap().move()) {
@@ -269,6 +258,49 @@ final class FollowedGroup {
             }
         }
         close(feed.closed());
+    }
+
+    private void sortIntoShares(Feed feed) {
+        boolean isInOrder = feed.seals().isEmpty() && areInLogOrder(feed.entries());
+        byte[] bytes = feed.entries().array();
+        for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
+            int id = in.readInt();
+            int start = in.position();
+            long time = LogEntry.readTime(in);
+            boolean isEnd = in.skipBytes() == in.position();
+            invariant(time > closed.ofShare(id), "share %s is fed an entry at %s, which has closed", id, time);
+            HeldShare share = shares.get(id);
+            if (share != null && isEnd) {
+                markDeleted(share.tap(), time);
+            } else if (share != null) {
+                if (!share.hasUnclosed()) {
+                    unclosed.add(share);
+                }
+                var entry = new Slice(bytes, start, in.position() - start);
+                if (!isInOrder || time > feed.closed().ofShare(id) || !share.tryAppend(feed.index(), time, entry)) {
+                    share.take(FedEntry.read(feed.index(), entry, entry.reader()));
+                }
+            }
+        }
+    }
+
+    /** They always are unless commits across groups are decided. It says no to any two commits that have the same time. */
+    private static boolean areInLogOrder(Slice entries) {
+        byte[] bytes = entries.array();
+        long lastTime = -1;
+        int lastStart = 0;
+        for (ByteReader in = entries.reader(); in.hasMore(); in.skipBytes()) {
+            in.readInt();
+            int start = in.position();
+            long time = LogEntry.readTime(in);
+            int end = in.position();
+            if (time <= lastTime && !Arrays.equals(bytes, start, end, bytes, lastStart, lastStart + end - start)) {
+                return false;
+            }
+            lastTime = time;
+            lastStart = start;
+        }
+        return true;
     }
 
     /** At any other index, the pledge would close time over entries that have yet to come, or undo what a later feed said. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.hub;
 
+import dev.hawser.kernel.bytes.Slice;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.keys.Key;
@@ -51,6 +52,7 @@ final class HeldShare {
     private @Nullable ShareCopy base;
     private long frozenBytes;
     private long releasedBeforeFreeze;
+    private boolean hasAppended;
     private boolean resuming;
     private boolean discarded;
 
@@ -79,6 +81,19 @@ final class HeldShare {
         if (fed.time() > tap.sealTime()) {
             unclosed.add(fed);
         }
+    }
+
+    /**
+     * Takes an entry that its own feed closes, and that follows all the share's earlier ones. That needs no sorting, but is possible only
+     * while nothing else waits.
+     */
+    boolean tryAppend(long index, long time, Slice entry) {
+        if (!isLive() || !unclosed.isEmpty() || index <= copyIndex || time <= Math.max(baseTime, tap.sealTime())) {
+            return false;
+        }
+        tail.append(time, entry);
+        hasAppended = true;
+        return true;
     }
 
     /** Takes the last of the old group's entries, and goes on under the tap's successor. */
@@ -122,7 +137,7 @@ final class HeldShare {
     }
 
     boolean hasUnclosed() {
-        return !unclosed.isEmpty();
+        return hasAppended || !unclosed.isEmpty();
     }
 
     /** Shows lanes the entries that the closed time has passed. */
@@ -131,7 +146,8 @@ final class HeldShare {
         while (!unclosed.isEmpty() && unclosed.element().time() <= closed) {
             add(unclosed.remove());
         }
-        if (unclosed.size() < before) {
+        if (hasAppended || unclosed.size() < before) {
+hasAppended = false;
             publish(closed);
         }
     }
@@ -194,7 +210,7 @@ final class HeldShare {
             turnover.advanceTo(releasedBeforeFreeze + tail.releasedBytes());
             var version = new Turnover.Version(turnover, turnover.mark(), frozenBytes + tail.heldBytes());
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
-            tap.publish(new ShareWindow(frozen, baseTime, entries, lastTime, version));
+            tap.publish(new ShareWindow(frozen, baseTime, frozen.horizon(), entries, lastTime, version));
         }
     }
 

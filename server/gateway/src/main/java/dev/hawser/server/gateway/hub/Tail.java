@@ -17,10 +17,12 @@ final class Tail {
     private int[] offsets = new int[1];
     private int from;
     private int to;
+    private long lastTime;
     private long releasedBytes;
 
     void append(long time, Slice entry) {
-        invariant(from == to || time >= times[to - 1], "an entry at %s is out of order", time);
+        invariant(from == to || time >= lastTime, "an entry at %s follows one at %s", time, lastTime);
+lastTime = time;
         if (to == times.length || bytes.length - offsets[to] < entry.length()) {
             move(entry.length());
         }

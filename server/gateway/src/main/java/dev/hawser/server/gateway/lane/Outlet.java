@@ -35,6 +35,7 @@ public final class Outlet {
 
     private final Runnable postedFlush = this::runPostedFlush;
     private @Nullable ByteWriter pending;
+    private boolean isPendingSpare;
     private boolean flushPosted;
     private @Nullable SendWindow window;
     private long bytesWhileCongested;
@@ -99,7 +100,10 @@ public final class Outlet {
     private ByteWriter writer() {
         if (pending == null) {
             pending = writers.take();
+        } else if (!isPendingSpare) {
+            pending = writers.take().writeRaw(pending.array(), 0, pending.size());
         }
+        isPendingSpare = true;
         flushSoon();
         return pending;
     }
@@ -108,6 +112,16 @@ public final class Outlet {
         if (!flushPosted) {
             flushPosted = true;
             loop.execute(postedFlush);
+        }
+    }
+
+    /** Runs the work, and sends its packet at once, while that is in the processor's cache. A flush that is already due takes it along. */
+    public void flushAfter(Runnable work) {
+        boolean isDue = flushPosted;
+        flushPosted = true;
+        work.run();
+        if (!isDue) {
+            runPostedFlush();
         }
     }
 
@@ -196,13 +210,21 @@ public final class Outlet {
         if (window != null && pending.size() > 0 && window.claimAsk(pending.size())) {
             new ToProcess.AskReceipt().write(pending);
         }
-        byte[] packet = writers.finish(pending);
+        ByteWriter full = pending;
+        boolean isSpare = isPendingSpare;
         pending = null;
-        if (packet.length == 0 || closed) {
-            return;
+        isPendingSpare = false;
+        if (full.size() > 0 && !closed) {
+            sendPacket(full.toSlice());
         }
+        if (isSpare) {
+            writers.giveBack(full);
+        }
+    }
+
+    private void sendPacket(Slice packet) {
         if (link.isCongested()) {
-            bytesWhileCongested += packet.length;
+            bytesWhileCongested += packet.length();
             if (bytesWhileCongested > MAX_BYTES_WHILE_CONGESTED) {
                 link.setReading(false);
             }
@@ -221,19 +243,19 @@ public final class Outlet {
     }
 
     /** A process hears nothing of a packet until it is whole. The parts all leave at once, so no message overtakes another. */
-    private void transmitInParts(byte[] packet, int partBytes) {
-        for (int start = 0; start < packet.length; start += partBytes) {
-            int length = Math.min(partBytes, packet.length - start);
-            transmit(new ToProcess.PacketPart(start + length == packet.length, new Slice(packet, start, length))
-                    .encode());
+    private void transmitInParts(Slice packet, int partBytes) {
+        for (int start = 0; start < packet.length(); start += partBytes) {
+            int length = Math.min(partBytes, packet.length() - start);
+            var part = new Slice(packet.array(), start, length);
+            transmit(Slice.of(new ToProcess.PacketPart(start + length == packet.length(), part).encode()));
         }
     }
 
-    private void transmit(byte[] packet) {
+    private void transmit(Slice packet) {
         if (window != null) {
-            window.onSent(packet.length, loop.nowMicros());
+            window.onSent(packet.length(), loop.nowMicros());
         }
-        counts.bytesSent += packet.length;
-        link.send(packet);
+        counts.bytesSent += packet.length();
+        link.sendLent(packet);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.safety;
 
+import dev.hawser.server.peers.ClosedTimes;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.wire.ToProcess;
@@ -48,9 +49,9 @@ public final class Capture {
      *
      * @param needsFreshCopy picks the shares whose copies must be replaced, among these and those that join
      */
-    public static @Nullable Capture of(OpenShare[] open, long view, Predicate<OpenShare> needsFreshCopy) {
+    public static @Nullable Capture of(OpenShare[] open, GroupProgress[] groups, long view, Predicate<OpenShare> needsFreshCopy) {
         // The closed time must be read before the windows, for them to be complete up to it.
-        var capture = new Capture(view, closedTimeOf(open), needsFreshCopy);
+        var capture = new Capture(view, closedTimeOf(open, groups), needsFreshCopy);
         for (OpenShare share : open) {
             ShareWindow window = share.tap().window();
             if (window == null) {
@@ -58,7 +59,7 @@ public final class Capture {
             }
             boolean isReplaced = needsFreshCopy.test(share);
             if (isReplaced || window.lastTime() > view) {
-                capture.sources.add(new Source(share.id(), window, isReplaced ? NO_COPY : view));
+                capture.sources.add(new Source(share.tap().share(), window, isReplaced ? NO_COPY : view));
                 capture.lowest = Math.max(capture.lowest, window.baseTime());
                 capture.newestEntry = Math.max(capture.newestEntry, window.lastTime());
             }
@@ -67,7 +68,19 @@ public final class Capture {
     }
 
     /** Returns the lowest closed time among the shares, or the highest of all times if there are none. */
-    public static long closedTimeOf(OpenShare[] shares) {
+    public static long closedTimeOf(OpenShare[] shares, GroupProgress[] theirGroups) {
+        long closed = Long.MAX_VALUE;
+        for (GroupProgress group : theirGroups) {
+            ClosedTimes times = group.closed();
+            if (times.heldCount() > 0) {
+                return closedTimeOfEach(shares);
+            }
+            closed = Math.min(closed, times.last());
+        }
+        return closed;
+    }
+
+    private static long closedTimeOfEach(OpenShare[] shares) {
         long closed = Long.MAX_VALUE;
         for (OpenShare share : shares) {
             closed = Math.min(closed, share.tap().closed());
@@ -79,7 +92,7 @@ public final class Capture {
     public static ToProcess.Excerpt.@Nullable Run runOf(OpenShare share, long time) {
         long closed = share.tap().closed();
         ShareWindow window = share.tap().window();
-        if (window == null || time < window.baseTime() || time < window.base().horizon()) {
+        if (window == null || time < window.baseTime() || time < window.horizon()) {
             return null;
         }
         return new ToProcess.Excerpt.Run(
