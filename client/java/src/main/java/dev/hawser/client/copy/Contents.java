@@ -12,55 +12,51 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Contents {
 
-    /** Either the pages alone, or a tail up to a length. */
-    private record Form(@Nullable Pages pages, @Nullable Tail tail, int length) {}
+    /** The pages alone, or a tail. A reader that folds replaces it. Racing threads compute the same objects, and pages are immutable. */
+    private Object form;
 
-    /** Replaced when a reader folds. Racing threads compute the same objects, and a form is immutable. */
-    private Form form;
+    /** How many of the tail's changes belong to it. */
+    private final int count;
 
     public Contents(Pages pages) {
-        form = new Form(pages, null, 0);
+        form = pages;
+        count = 0;
     }
 
     Contents(Tail tail) {
-        form = new Form(null, tail, tail.length());
+        form = tail;
+        count = tail.count();
     }
 
     public byte @Nullable [] get(Key key) {
-        Form now = form;
-        return now.tail != null
-                ? now.tail.get(key, now.length)
-                : Objects.requireNonNull(now.pages).get(key);
+        Object now = form;
+        return now instanceof Tail tail ? tail.get(key, count) : ((Pages) now).get(key);
     }
 
     /** Tells whether the key has the same object here as in another version. */
     public boolean isSameIn(Contents other, Key key) {
-        Form mine = form;
-        Form theirs = other.form;
-        boolean untouched = mine.tail != null
-                && mine.tail == theirs.tail
-                && !mine.tail.mayHaveChanged(key, Math.min(mine.length, theirs.length));
+        boolean untouched = form instanceof Tail tail
+                && tail.equals(other.form)
+                && !tail.mayHaveChanged(key, Math.min(count, other.count), Math.max(count, other.count));
         return untouched || Arrays.equals(get(key), other.get(key));
     }
 
     /** Returns false only if the range has no object. It is true also for some that were lately emptied, but never folds. */
     public boolean mayHoldAny(KeyRange range) {
-        Form now = form;
-        return now.tail != null
-                ? now.tail.mentionsAny(range, now.length)
-                : Objects.requireNonNull(now.pages).firstIn(range) != null;
+        Object now = form;
+        return now instanceof Tail tail ? tail.mentionsAny(range, count) : ((Pages) now).firstIn(range) != null;
     }
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */
     public Pages pages() {
-        Form now = form;
-        if (now.tail == null) {
-            return Objects.requireNonNull(now.pages);
+        Object now = form;
+        if (!(now instanceof Tail tail)) {
+            return (Pages) now;
         }
-        Pages pages = now.tail.fold(now.length);
+        Pages pages = tail.fold(count);
         // Only now, so that the editor can go on from these pages, and need not make them too.
-        now.tail.scanned = true;
-        form = new Form(pages, null, 0);
+        tail.scanned = true;
+        form = pages;
         return pages;
     }
 }

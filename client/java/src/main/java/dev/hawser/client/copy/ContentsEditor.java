@@ -67,14 +67,14 @@ public final class ContentsEditor {
 
     /** Applies many encoded changes straight to the pages, as suits those of a copy. */
     public void applyInBulk(Slice changes) {
-        base = fold().with(new SortedChanges(changes, 0));
+        base = fold().with(new SortedChanges(changes));
     }
 
     /** Empties the tail into the pages, and returns those. */
     public Pages fold() {
         if (tail != null) {
             nextTailBytes = tail.scanned ? SHORT_TAIL_BYTES : tail.capacityBytes();
-            base = tail.fold(tail.length());
+            base = tail.fold(tail.count());
             tail = null;
             if (earlyFold != null) {
                 earlyFold.abandon();
@@ -112,7 +112,7 @@ public final class ContentsEditor {
             return false;
         }
         int capacityBytes = Math.min(tail.capacityBytes() * GROWTH, longestTailBytes());
-        Tail rest = tail.restAfter(ended.length(), pages, capacityBytes);
+        Tail rest = tail.restAfter(ended.count(), pages, capacityBytes);
         if (rest == null) {
             fold();
             return true;
@@ -146,9 +146,8 @@ public final class ContentsEditor {
             fold();
             return;
         }
-        Tail grown = canGrow(full) ? full.grown(grownBytes(full)) : null;
-        if (grown != null) {
-            tail = grown;
+        if (canGrow(full)) {
+            tail = full.grown(grownBytes(full));
         } else {
             fold();
             nextTailBytes = full.capacityBytes() * GROWTH;

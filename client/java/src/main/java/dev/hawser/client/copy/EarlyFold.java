@@ -10,13 +10,13 @@ final class EarlyFold implements Runnable {
     /** The helper is the application's, and may be stuck. What waits for it must not keep an old copy alive. */
     private final WeakReference<Tail> tail;
 
-    private final int length;
+    private final int count;
     private volatile @Nullable Pages pages;
     private volatile boolean over;
 
     private EarlyFold(Tail tail) {
         this.tail = new WeakReference<>(tail);
-        length = tail.length();
+        count = tail.count();
     }
 
     static EarlyFold start(Tail tail, Executor helper) {
@@ -33,7 +33,7 @@ final class EarlyFold implements Runnable {
     public void run() {
         Tail wanted = tail.get();
         if (wanted != null) {
-            pages = wanted.fold(length);
+            pages = wanted.fold(count);
         }
         over = true;
     }
@@ -48,9 +48,9 @@ final class EarlyFold implements Runnable {
         return over;
     }
 
-    /** Returns how much of the tail it covers. */
-    int length() {
-        return length;
+    /** Returns how many of the tail's changes it covers. */
+    int count() {
+        return count;
     }
 
     /** Returns the result, or null if there is none for this tail. */

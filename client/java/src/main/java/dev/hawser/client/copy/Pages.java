@@ -76,7 +76,7 @@ public final class Pages {
     public Pages with(List<Change> changes) {
         var encoded = new ByteWriter();
         changes.forEach(change -> change.write(encoded));
-        return with(new SortedChanges(encoded.toSlice(), 0));
+        return with(new SortedChanges(encoded.toSlice()));
     }
 
     Pages with(SortedChanges changes) {

@@ -32,13 +32,12 @@ final class SortedChanges {
 
     private int count;
 
-    /** Takes changes that each follow a gap, which may be empty. */
-    SortedChanges(Slice changes, int gapBytes) {
+    SortedChanges(Slice changes) {
         array = changes.array();
         end = changes.offset() + changes.length();
         places = new long[changes.length() / USUAL_CHANGE_BYTES + 1];
         for (int next = changes.offset(); next < end; next = cursor.end()) {
-            cursor.moveTo(array, next + gapBytes, end);
+            cursor.moveTo(array, next, end);
             if (count == places.length) {
                 places = Arrays.copyOf(places, 2 * count);
             }

@@ -10,42 +10,49 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that follow some {@link Pages}, as they were encoded, and an index of them by key. It has a fixed size.
  *
- * <p>One thread appends. Any thread may read it as of a length that it has been safely handed, and passes over what has
- * come since. Each change follows a link to the one before it with the same hash, and the index has the newest of each
- * such <i>chain</i>. Keys are compared only by readers, so appending loads nothing but one slot of the index.
+ * <p>One thread appends. Any thread may read it as of a count of changes that it has been safely handed, and passes over what has come
+ * since. Changes are numbered from 1, and each has a <i>note</i> with its end and its key's hash. A slot of the index names the newest
+ * change whose hash belongs there, and that change's note links to the one before.
+ *
+ * <p>The index is mostly not in the processor's cache. So it takes the changes a batch at a time, whose waits for memory overlap, and
+ * readers go through the notes of the last, unfinished batch one by one. Keys are compared only by readers.
  */
 final class Tail {
-    private static final int POSITION_BITS = 19;
-    static final int MAX_BYTES = 1 << POSITION_BITS;
+    static final int MAX_BYTES = 1 << 19;
 
-    /** A slot of the index holds a position, above it how many patches and adds end the chain, and then some hash. */
-    private static final int POSITION_MASK = MAX_BYTES - 1;
-
-    private static final int ONE_PARTIAL = 1 << POSITION_BITS;
-    private static final int PARTIALS_MASK = 7 * ONE_PARTIAL;
-    private static final int HASH_MASK = ~(PARTIALS_MASK | POSITION_MASK);
-
-    private static final int LINK_BYTES = Integer.BYTES;
-    private static final int BYTES_PER_SLOT = 32;
+    private static final int BATCH = 32;
+    private static final int BYTES_PER_NOTE = 48;
     private static final int MARGIN_BYTES = 32 << 10;
+    private static final int NUMBER_BITS = 14;
+    private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+
+    /** A note holds a link, above it the change's end, then whether it is a patch or an add, and then some hash. */
+    private static final int END_MASK = 2 * MAX_BYTES - 1;
+
+    private static final int PARTIAL_SHIFT = 34;
+    private static final int HASH_SHIFT = PARTIAL_SHIFT + 1;
+
+    /** A slot holds a number, above it a bit for each of its hashes, and then a count of patches and adds, which wraps around. */
+    private static final int FILTER_BITS = 14;
+
+    private static final int PARTIALS_SHIFT = NUMBER_BITS + FILTER_BITS;
+
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
-    private static final VarHandle LINKS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final Pages base;
     private final byte[] changes;
+    private final long[] notes;
     private final int[] index;
-    private int length;
-    private int chains;
+    private int count;
+    private int usedBytes;
 
     /** Set by readers that needed the objects in order, and had to fold for themselves. */
     volatile boolean scanned;
@@ -53,41 +60,36 @@ final class Tail {
     private volatile @Nullable Folded folded;
 
     /** The pages are held weakly, so that an old snapshot does not pin a later copy as well as its own. */
-    private record Folded(WeakReference<Pages> pages, int length) {}
+    private record Folded(WeakReference<Pages> pages, int count) {}
 
     Tail(Pages base, int capacityBytes) {
         this.base = base;
         changes = new byte[capacityBytes];
-        index = new int[Integer.highestOneBit(capacityBytes / BYTES_PER_SLOT)];
+        notes = new long[capacityBytes / BYTES_PER_NOTE + 1];
+        index = new int[Integer.highestOneBit(notes.length)];
     }
 
     static boolean fits(ChangeCursor change, int capacityBytes) {
-        return LINK_BYTES + change.end() - change.start() <= capacityBytes;
+        return change.end() - change.start() <= capacityBytes;
     }
 
-    int length() {
-        return length;
+    int count() {
+        return count;
     }
 
     int capacityBytes() {
         return changes.length;
     }
 
-    /**
-     * Returns a tail with the same changes and at least twice the room, or null if its index would be full. Keys that
-     * share a chain here may each start one there, and a writer could choose them so.
-     */
-    @Nullable
+    /** Returns a tail with the same changes and more room. */
     Tail grown(int capacityBytes) {
         var grown = new Tail(base, capacityBytes);
-        var change = new ChangeCursor();
-        for (int next = 0; next < length; next = change.end()) {
-            if (grown.isIndexFull()) {
-                return null;
-            }
-            change.moveTo(changes, next + LINK_BYTES, length);
-            int hash = hashOf(change);
-            grown.link(change, hash, grown.placeOf(hash));
+        System.arraycopy(changes, 0, grown.changes, 0, usedBytes);
+        System.arraycopy(notes, 0, grown.notes, 0, count + 1);
+        grown.usedBytes = usedBytes;
+        grown.count = count;
+        for (int last = BATCH; last <= count; last += BATCH) {
+            grown.indexBatch(last);
         }
         return grown;
     }
@@ -95,17 +97,16 @@ final class Tail {
     /** Tells whether so little room is left that a fold had better begin. */
     boolean isNearlyFull() {
         int marginBytes = Math.min(changes.length / 4, MARGIN_BYTES);
-        return length >= changes.length - marginBytes
-                || chains >= maxChains() - maxChains() / (changes.length / marginBytes);
+        return Math.max(usedBytes, count * BYTES_PER_NOTE) >= changes.length - marginBytes;
     }
 
-    /** Returns a tail with the changes beyond a length, on the pages that those before it lead to, or null if they don't fit. */
+    /** Returns a tail with all but the first changes, on the pages that those lead to, or null if they don't fit. */
     @Nullable
-    Tail restAfter(int folded, Pages pages, int capacityBytes) {
+    Tail restAfter(int foldedCount, Pages pages, int capacityBytes) {
         var rest = new Tail(pages, capacityBytes);
         var change = new ChangeCursor();
-        for (int next = folded; next < length; next = change.end()) {
-            if (!rest.append(change.moveTo(changes, next + LINK_BYTES, length))) {
+        for (int number = foldedCount + 1; number <= count; number++) {
+            if (!rest.append(moveTo(change, number))) {
                 return null;
             }
         }
@@ -114,31 +115,36 @@ final class Tail {
 
     /** Appends a change, or returns false if there is no room. */
     boolean append(ChangeCursor change) {
-        int hash = hashOf(change);
-        int place = placeOf(hash);
-        ChangeCursor kept = change.isPartial() && endsInManyPartials(index[place]) ? asPut(change.decode()) : change;
-        if (!fits(kept, changes.length - length) || isIndexFull()) {
+        if (!fits(change, changes.length - usedBytes) || count + 1 == notes.length) {
             return false;
         }
-        link(kept, hash, place);
+        System.arraycopy(change.array(), change.start(), changes, usedBytes, change.end() - change.start());
+        usedBytes += change.end() - change.start();
+        long hash = KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
+        long partial = change.isPartial() ? 1 : 0;
+        notes[++count] = hash << HASH_SHIFT | partial << PARTIAL_SHIFT | (long) usedBytes << NUMBER_BITS;
+        if (count % BATCH == 0) {
+            finishBatch();
+        }
         return true;
     }
 
-    /** Returns the key's object as it was at the length. */
+    /** Returns the key's object as it was after so many changes. */
     byte @Nullable [] get(Key key, int through) {
         int hash = key.hashCode();
-        int position = newest(hash);
-        if (position == 0) {
+        int number = newest(hash, through);
+        if (number == 0) {
             return base.get(key, hash);
         }
         var change = new ChangeCursor();
         List<Change> newestFirst = new ArrayList<>(2);
         boolean needsBase = true;
-        for (; position != 0 && needsBase; position = (int) LINKS.get(changes, position - LINK_BYTES)) {
-            if (position < through && change.moveTo(changes, position, through).hasKey(key)) {
+        while (number != 0) {
+            if (moveTo(change, number).hasKey(key)) {
                 newestFirst.add(change.decode());
                 needsBase = change.isPartial();
             }
+            number = needsBase ? previous(hash, number, through) : 0;
         }
         byte[] object = needsBase ? base.get(key, hash) : null;
         for (int i = newestFirst.size() - 1; i >= 0; i--) {
@@ -147,12 +153,12 @@ final class Tail {
         return object;
     }
 
-    /** Tells whether a change to the key may have been appended since the tail had the length. */
-    boolean mayHaveChanged(Key key, int since) {
-        return newest(key.hashCode()) > since;
+    /** Tells whether the key may have a change between two counts. */
+    boolean mayHaveChanged(Key key, int since, int through) {
+        return since < through && newest(key.hashCode(), through) > since;
     }
 
-    /** Tells whether a key of the range is in the pages, or in a change up to the length. */
+    /** Tells whether a key of the range is in the pages, or in so many of the first changes. */
     boolean mentionsAny(KeyRange range, int through) {
         if (base.firstIn(range) != null) {
             return true;
@@ -160,8 +166,8 @@ final class Tail {
         var change = new ChangeCursor();
         byte[] from = range.from().bytes();
         byte[] to = range.to().bytes();
-        for (int next = 0; next < through; next = change.end()) {
-            change.moveTo(changes, next + LINK_BYTES, through);
+        for (int number = 1; number <= through; number++) {
+            moveTo(change, number);
             if (Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), from, 0, from.length) >= 0
                     && Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), to, 0, to.length) < 0) {
                 return true;
@@ -170,69 +176,104 @@ final class Tail {
         return false;
     }
 
-    /** Returns the objects as they were at the length. It goes on from the last fold, by any thread, if it can. */
+    /** Returns the objects as they were after so many changes. It goes on from the last fold, by any thread, if it can. */
     Pages fold(int through) {
         Folded last = folded;
-        Pages start = last == null || last.length > through ? null : last.pages.get();
-        int from = last == null || start == null ? 0 : last.length;
-        var rest = new SortedChanges(new Slice(changes, from, through - from), LINK_BYTES);
+        Pages start = last == null || last.count > through ? null : last.pages.get();
+        int from = last == null || start == null ? 0 : endOf(last.count);
+        var rest = new SortedChanges(new Slice(changes, from, endOf(through) - from));
         Pages pages = (start == null ? base : start).with(rest);
         folded = new Folded(new WeakReference<>(pages), through);
         return pages;
     }
 
-    private void link(ChangeCursor change, int hash, int place) {
-        int slot = index[place];
-        LINKS.set(changes, length, slot & POSITION_MASK);
-        int position = length + LINK_BYTES;
-        System.arraycopy(change.array(), change.start(), changes, position, change.end() - change.start());
-        length = position + change.end() - change.start();
-        chains += slot == 0 ? 1 : 0;
-        int partials = change.isPartial() ? Math.min(PARTIALS_MASK, (slot & PARTIALS_MASK) + ONE_PARTIAL) : 0;
-        // A reader of an older version may see the new slot, and must then see the link too.
-        SLOTS.setRelease(index, place, (hash & HASH_MASK) | partials | position);
-    }
-
-    /** A search ends only at its chain or at a free slot, so some must stay free. */
-    private boolean isIndexFull() {
-        return chains >= maxChains();
-    }
-
-    private int maxChains() {
-        return index.length * 3 / 4;
-    }
-
-    private static boolean endsInManyPartials(int slot) {
-        return (slot & PARTIALS_MASK) == PARTIALS_MASK;
-    }
-
-    /** Stands in for a patch or an add, so that a read of a hot object has only a few to go through. */
-    private ChangeCursor asPut(Change partial) {
-        byte[] object = Objects.requireNonNull(partial.applyTo(get(partial.key(), length)));
-        var out = new ByteWriter(partial.key().length() + object.length + Long.BYTES);
-        new Change.Put(partial.key(), object).write(out);
-        return new ChangeCursor().moveTo(out.array(), 0, out.size());
-    }
-
-    /** Returns the position of the newest change in the hash's chain, or 0. */
-    private int newest(int hash) {
-        int slot = (int) SLOTS.getAcquire(index, placeOf(hash));
-        // The place may have been free a moment ago, and been taken by another chain since.
-        return (slot & HASH_MASK) == (hash & HASH_MASK) ? slot & POSITION_MASK : 0;
-    }
-
-    /** Returns the place of the hash's chain in the index, or else a free one. */
-    private int placeOf(int hash) {
-        for (int probe = hash; ; probe++) {
-            int place = probe & (index.length - 1);
-            int slot = index[place];
-            if (slot == 0 || (slot & HASH_MASK) == (hash & HASH_MASK)) {
-                return place;
+    private void finishBatch() {
+        int last = count;
+        int lastHash = 0;
+        for (int due = indexBatch(last); due != 0; due &= due - 1) {
+            Key key = moveTo(new ChangeCursor(), last - Integer.numberOfTrailingZeros(due))
+                    .decode()
+                    .key();
+            if (key.hashCode() != lastHash) {
+                restate(key);
             }
+            lastHash = key.hashCode();
         }
     }
 
-    private static int hashOf(ChangeCursor change) {
-        return KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
+    /**
+     * Puts the batch that ends with a number into the index. No branch depends on a slot, or the processor could not load ahead.
+     *
+     * @return a bit for each change at which its slot's count of patches and adds has wrapped around, the lowest for the last
+     */
+    private int indexBatch(int last) {
+        int wrapped = 0;
+        for (int number = last - BATCH + 1; number <= last; number++) {
+            long note = notes[number];
+            int hash = (int) (note >>> HASH_SHIFT);
+            int slot = index[placeOf(hash)];
+            notes[number] = (note & ~NUMBER_MASK) | (slot & NUMBER_MASK);
+            long counted = Integer.toUnsignedLong(slot & ~NUMBER_MASK) + ((note >>> PARTIAL_SHIFT & 1) << PARTIALS_SHIFT);
+            wrapped = wrapped << 1 | (int) (counted >>> Integer.SIZE);
+            // A reader of an older version may see the new slot, and must then see the link too.
+            SLOTS.setRelease(index, placeOf(hash), (int) counted | filterBitOf(hash) | number);
+        }
+        return wrapped;
+    }
+
+    /** Appends the key's whole object, if there is room, so that a read of a hot object has only a few patches or adds to go through. */
+    private void restate(Key key) {
+        byte[] object = get(key, count);
+        if (object != null && object.length < changes.length - usedBytes) {
+            var out = new ByteWriter(key.length() + object.length + Long.BYTES);
+            new Change.Put(key, object).write(out);
+            append(new ChangeCursor().moveTo(out.array(), 0, out.size()));
+        }
+    }
+
+    /** Returns the number of the newest change with the hash among so many, or 0. */
+    private int newest(int hash, int through) {
+        int indexed = through - through % BATCH;
+        for (int number = through; number > indexed; number--) {
+            if (hasHash(number, hash)) {
+                return number;
+            }
+        }
+        int slot = (int) SLOTS.getAcquire(index, placeOf(hash));
+        return (slot & filterBitOf(hash)) == 0 ? 0 : followLinks(hash, slot & NUMBER_MASK, indexed);
+    }
+
+    /** Returns the number of the change with the hash before another, or 0. Only the links of finished batches can be trusted. */
+    private int previous(int hash, int number, int through) {
+        return number > through - through % BATCH ? newest(hash, number - 1) : followLinks(hash, number, number - 1);
+    }
+
+    private int followLinks(int hash, int start, int highest) {
+        int number = start;
+        while (number > highest || (number != 0 && !hasHash(number, hash))) {
+            number = (int) notes[number] & NUMBER_MASK;
+        }
+        return number;
+    }
+
+    private boolean hasHash(int number, int hash) {
+        return (notes[number] ^ (long) hash << HASH_SHIFT) >>> HASH_SHIFT == 0;
+    }
+
+    private ChangeCursor moveTo(ChangeCursor change, int number) {
+        return change.moveTo(changes, endOf(number - 1), endOf(number));
+    }
+
+    private int endOf(int number) {
+        return (int) (notes[number] >>> NUMBER_BITS) & END_MASK;
+    }
+
+    private int placeOf(int hash) {
+        return hash & (index.length - 1);
+    }
+
+    /** Goes by a byte of the hash that a note has, and that no place depends on. */
+    private static int filterBitOf(int hash) {
+        return 1 << (NUMBER_BITS + (((hash >>> NUMBER_BITS & 0xFF) * FILTER_BITS) >>> Byte.SIZE));
     }
 }

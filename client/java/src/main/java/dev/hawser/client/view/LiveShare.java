@@ -29,6 +29,7 @@ final class LiveShare {
     }
 
     final ShareHandle handle;
+    final String name;
     Standing standing = Standing.JOINING;
 
     /** Whether the application has been given the handle. */
@@ -46,6 +47,10 @@ final class LiveShare {
     /** The group that the gateway last said it is in, or 0. */
     int group;
 
+    /** Its place among the copies of the latest view, if that has it. */
+    int slot;
+
+    private final long generation;
     private final long seed;
     private final Executor helper;
     private ShareCopy copy;
@@ -62,7 +67,9 @@ final class LiveShare {
         seed = joinedAt + handle.id();
         editor = new ContentsEditor(Pages.EMPTY, seed, helper);
         this.handle = handle;
-        copy = ShareCopy.of(handle.name(), handle.identity().generation(), Pages.EMPTY);
+        name = handle.name();
+        generation = handle.identity().generation();
+        copy = ShareCopy.of(name, generation, Pages.EMPTY);
     }
 
     ShareCopy copy() {
@@ -111,10 +118,9 @@ final class LiveShare {
         }
         long time = 0;
         for (ByteReader in = section.data().reader(); in.hasMore(); ) {
-            LogEntry entry = LogEntry.read(in);
-            time = entry.time();
+            time = LogEntry.readTime(in);
             invariant(stagedCatchUp || time > viewTime, "an entry at %d comes after the view at %d", time, viewTime);
-            stagedDoubts |= editor.apply(entry.changes());
+            stagedDoubts |= editor.apply(in.readSlice());
         }
         return time;
     }
@@ -122,12 +128,13 @@ final class LiveShare {
     /** Makes the staged copy the share's copy, and tells whether its doubts have changed. */
     boolean keepStaged() {
         List<Doubt> before = doubts();
-        copy = stagedCatchUp || stagedDoubts
-                ? ShareCopy.of(handle.name(), handle.identity().generation(), editor.fold())
-                : new ShareCopy(handle.name(), handle.identity().generation(), editor.freeze(), before);
+        boolean mayChangeDoubts = stagedCatchUp || stagedDoubts;
+        copy = mayChangeDoubts
+                ? ShareCopy.of(name, generation, editor.fold())
+                : new ShareCopy(name, generation, editor.freeze(), before);
         standing = Standing.CURRENT;
         endStaging();
-        return !doubts().equals(before);
+        return mayChangeDoubts && !doubts().equals(before);
     }
 
     void dropStaged() {

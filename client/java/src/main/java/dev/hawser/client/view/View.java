@@ -46,7 +46,8 @@ public final class View implements RawSnapshot {
         Map<String, Integer> slots = new HashMap<>();
         for (LiveShare share : shares) {
             if (!share.unavailable) {
-                slots.put(share.handle.name(), handles.size());
+                share.slot = handles.size();
+slots.put(share.name, share.slot);
                 handles.add(share.handle);
             } else if (!share.handle.isClosed()) {
                 unavailable.add(share.handle);
@@ -61,7 +62,7 @@ public final class View implements RawSnapshot {
         @Nullable ShareCopy[] nextCopies = changed.isEmpty() ? copies : copies.clone();
         for (LiveShare share : changed) {
             if (!share.handle.isClosed() && !share.unavailable) {
-                nextCopies[slotOf(share.handle.name())] = share.copy();
+                nextCopies[share.slot] = share.copy();
             }
         }
         return new View(loop, layout, nextCopies, next);

@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import dev.hawser.kernel.keys.IntMap;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.Share;
@@ -52,6 +53,10 @@ public final class Views {
     private final Executor helper;
     private final Listener listener;
     private final Map<Integer, LiveShare> byId = new LinkedHashMap<>();
+
+    /** The same shares, for the look-up of every section. */
+    private final IntMap<LiveShare> forSections = new IntMap<>();
+
     private final Map<String, LiveShare> byName = new HashMap<>();
     private final Doubts doubts = new Doubts();
     private final Downloads downloads;
@@ -163,7 +168,7 @@ public final class Views {
     }
 
     void onSection(Section section) {
-        LiveShare share = byId.get(section.share());
+        LiveShare share = forSections.get(section.share());
         if (share == null || share.standing == Standing.ADRIFT || share.standing == Standing.ASIDE) {
             return;
         }
@@ -175,7 +180,7 @@ public final class Views {
         }
         stagedThrough = Math.max(stagedThrough, share.stage(section, receivedTime));
         if (section.kind() == Section.Kind.ENTRIES) {
-            stagedEntries.add(new Trail.Stretch(share.handle.name(), section.data()));
+            stagedEntries.add(new Trail.Stretch(share.name, section.data()));
         } else {
             stagedCatchUp = true;
         }
@@ -189,7 +194,7 @@ public final class Views {
             return null;
         }
         downloads.keep(point, share.staged());
-        return share.handle.name();
+        return share.name;
     }
 
     public void onTick() {
@@ -372,6 +377,7 @@ public final class Views {
     void join(int id, String name, long generation) {
         var share = new LiveShare(new ShareHandle(id, new ShareIdentity(name, generation)), loop.nowMicros(), helper);
         byId.put(id, share);
+forSections.put(id, share);
         byName.put(name, share);
         expectCopyOf(share);
     }
@@ -414,8 +420,8 @@ public final class Views {
         hide(share.handle);
         forget(share);
         staging.remove(share);
-        stagedEntries.removeIf(stretch -> stretch.share().equals(share.handle.name()));
-        doubts.onClosed(share.handle.name());
+        stagedEntries.removeIf(stretch -> stretch.share().equals(share.name));
+        doubts.onClosed(share.name);
         adrift.remove(share);
         unavailable.remove(share);
         layoutStale = true;
@@ -477,7 +483,8 @@ public final class Views {
 
     private void forget(LiveShare share) {
         byId.remove(share.handle.id());
-        byName.remove(share.handle.name());
+forSections.remove(share.handle.id());
+        byName.remove(share.name);
     }
 
     private void clearFrame() {

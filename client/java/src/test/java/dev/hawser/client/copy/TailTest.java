@@ -1,5 +1,8 @@
 package dev.hawser.client.copy;
 
+import dev.hawser.kernel.objects.Counter;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -11,46 +14,28 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
 class TailTest {
-    private static final int SLOTS = 64;
-    private static final int CHAINS = 47;
+    private static final int KEYS = 1_000;
 
-    private final Tail tail = new Tail(Pages.EMPTY, 2048);
-
-    /** In an index without a free slot, the search for a new key would never end. */
+    /** A writer could choose them so, and must not be able to make a search go on for ever. */
     @Test
-    void keysThatWereChosenToFillTheLargerIndexKeepItFromGrowing() {
-        for (int chain = 0; chain < CHAINS; chain++) {
-            append(keyWith(chain, chain + chain % 2 * SLOTS));
+    void keysThatAllBelongToOneSlotAreFoundWhileTheTailGrows() {
+        List<Key> keys = IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> Key.of("k").plusLong(number))
+                .filter(key -> key.hashCode() % 2048 == 0)
+                .limit(KEYS)
+                .toList();
+        var tail = new Tail(Pages.EMPTY, 2048);
+        for (int i = 0; i < KEYS; i++) {
+            var out = new ByteWriter();
+            new Change.Add(keys.get(i), i + 1).write(out);
+            while (!tail.append(new ChangeCursor().moveTo(out.array(), 0, out.size()))) {
+                tail = tail.grown(2 * tail.capacityBytes());
+            }
+            assertThat(tail.get(keys.get(KEYS - 1), tail.count()) == null).isEqualTo(i < KEYS - 1);
         }
-        // Each of these joins one of those chains now, and would start its own in the other half of a doubled index.
-        for (int half = 0; half < 2; half++) {
-            int lastOfOtherHalf = CHAINS - 2 + half;
-            for (int hole = 1 - half; hole < CHAINS; hole += 2) {
-                append(keyWith(lastOfOtherHalf, hole + half * SLOTS));
-            }
-            for (int i = 1; i <= SLOTS - CHAINS; i++) {
-                append(keyWith(lastOfOtherHalf - 2 * i, half * SLOTS));
-            }
-        }
 
-        assertThat(tail.grown(4096)).isNull();
-    }
-
-    private void append(Key key) {
-        var out = new ByteWriter();
-        new Change.Delete(key).write(out);
-        assertThat(tail.append(new ChangeCursor().moveTo(out.array(), 0, out.size())))
-                .isTrue();
-    }
-
-    /** Finds a key by the ten bits of its hash that a slot holds, and by its first place in the doubled index. */
-    private static Key keyWith(int highBits, int place) {
-        var key = ByteBuffer.allocate(Integer.BYTES);
-        for (int candidate = 0; ; candidate++) {
-            int hash = KeyHash.of(key.putInt(0, candidate).array(), 0, Integer.BYTES);
-            if (hash >>> 22 == highBits && (hash & (2 * SLOTS - 1)) == place) {
-                return Key.wrap(key.array());
-            }
+        for (int i = 0; i < KEYS; i++) {
+            assertThat(Counter.valueOf(tail.get(keys.get(i), tail.count()))).isEqualTo(i + 1);
         }
     }
 }
