@@ -213,7 +213,8 @@ final class Tail {
             int hash = (int) (note >>> HASH_SHIFT);
             int slot = index[placeOf(hash)];
             notes[number] = (note & ~NUMBER_MASK) | (slot & NUMBER_MASK);
-            long counted = Integer.toUnsignedLong(slot & ~NUMBER_MASK) + ((note >>> PARTIAL_SHIFT & 1) << PARTIALS_SHIFT);
+            long counted =
+                    Integer.toUnsignedLong(slot & ~NUMBER_MASK) + ((note >>> PARTIAL_SHIFT & 1) << PARTIALS_SHIFT);
             wrapped = wrapped << 1 | (int) (counted >>> Integer.SIZE);
             // A reader of an older version may see the new slot, and must then see the link too.
             SLOTS.setRelease(index, placeOf(hash), (int) counted | filterBitOf(hash) | number);

@@ -47,7 +47,7 @@ public final class View implements RawSnapshot {
         for (LiveShare share : shares) {
             if (!share.unavailable) {
                 share.slot = handles.size();
-slots.put(share.name, share.slot);
+                slots.put(share.name, share.slot);
                 handles.add(share.handle);
             } else if (!share.handle.isClosed()) {
                 unavailable.add(share.handle);

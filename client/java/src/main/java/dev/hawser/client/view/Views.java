@@ -1,6 +1,5 @@
 package dev.hawser.client.view;
 
-import dev.hawser.kernel.keys.IntMap;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.Share;
@@ -13,6 +12,7 @@ import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
@@ -377,7 +377,7 @@ public final class Views {
     void join(int id, String name, long generation) {
         var share = new LiveShare(new ShareHandle(id, new ShareIdentity(name, generation)), loop.nowMicros(), helper);
         byId.put(id, share);
-forSections.put(id, share);
+        forSections.put(id, share);
         byName.put(name, share);
         expectCopyOf(share);
     }
@@ -483,7 +483,7 @@ forSections.put(id, share);
 
     private void forget(LiveShare share) {
         byId.remove(share.handle.id());
-forSections.remove(share.handle.id());
+        forSections.remove(share.handle.id());
         byName.remove(share.name);
     }
 

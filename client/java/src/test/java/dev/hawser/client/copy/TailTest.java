@@ -1,16 +1,14 @@
 package dev.hawser.client.copy;
 
-import dev.hawser.kernel.objects.Counter;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
-import java.nio.ByteBuffer;
+import dev.hawser.kernel.objects.Counter;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TailTest {

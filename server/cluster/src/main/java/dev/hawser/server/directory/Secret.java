@@ -9,9 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** A random key that a cluster is founded with. All its servers know it, and no process does. */
-public record Secret(long high, long low) {
+public final class Secret {
     /** For clusters that check no tokens, and must repeat from a seed. */
     public static final Secret NONE = new Secret(0, 0);
 
@@ -19,6 +20,33 @@ public record Secret(long high, long low) {
 
     /** A process is told its owner's number, so no subject may have the same bytes as a bookmark. */
     private static final int NOT_UTF_8 = 0xFF;
+
+    private final long high;
+    private final long low;
+
+    /** A gateway signs every piece of its feed, and making one of these costs several times as much as using it. */
+    private final Mac mac;
+
+    public Secret(long high, long low) {
+        this.high = high;
+        this.low = low;
+        byte[] key =
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(key, ALGORITHM));
+        } catch (GeneralSecurityException impossible) {
+            throw new AssertionError("every JVM has " + ALGORITHM, impossible);
+        }
+    }
+
+    public long high() {
+        return high;
+    }
+
+    public long low() {
+        return low;
+    }
 
     /**
      * Returns the number that the ids of a token's subject carry. Nobody can search for a subject with another's, and it has 63 bits, so
@@ -35,16 +63,8 @@ public record Secret(long high, long low) {
         return new SignedBookmark(bookmark, mac(text.toArray()).getLong());
     }
 
-    private ByteBuffer mac(byte[] text) {
-        byte[] key =
-                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
-        try {
-            Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(key, ALGORITHM));
-            return ByteBuffer.wrap(mac.doFinal(text));
-        } catch (GeneralSecurityException impossible) {
-            throw new AssertionError("every JVM has " + ALGORITHM, impossible);
-        }
+    private synchronized ByteBuffer mac(byte[] text) {
+        return ByteBuffer.wrap(mac.doFinal(text));
     }
 
     void write(ByteWriter out) {
@@ -53,6 +73,16 @@ public record Secret(long high, long low) {
 
     static Secret read(ByteReader in) {
         return new Secret(in.readLong(), in.readLong());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Secret that && high == that.high && low == that.low;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(high ^ low);
     }
 
     @Override

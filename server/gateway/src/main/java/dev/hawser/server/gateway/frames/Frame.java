@@ -73,8 +73,7 @@ final class Frame {
             long oldView = source.oldView();
             ShareWindow window = source.window();
             Entries entries = window.tail().through(view);
-            boolean needsAll =
-                    oldView == Capture.NO_COPY || oldView < window.horizon();
+            boolean needsAll = oldView == Capture.NO_COPY || oldView < window.horizon();
             ResumePoint point = needsAll || oldView < window.baseTime() ? resumePoints.apply(source.share()) : null;
             if (point != null && point.liesWithin(window.horizon(), view)) {
                 counts.netChanges++;

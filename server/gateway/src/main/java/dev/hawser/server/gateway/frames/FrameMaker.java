@@ -75,7 +75,8 @@ final class FrameMaker {
      */
     @Nullable
     Frame nextOnDemand(long view) {
-        Capture capture = hurry.pursue() ? Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy) : null;
+        Capture capture =
+                hurry.pursue() ? Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy) : null;
         if (capture == null || capture.highest() < capture.lowest()) {
             return null;
         }

@@ -1,11 +1,10 @@
 package dev.hawser.server.gateway.hub;
 
-import dev.hawser.kernel.objects.LogEntry;
-import dev.hawser.kernel.bytes.Slice;
-import java.util.Arrays;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Bookmark;
@@ -19,6 +18,7 @@ import dev.hawser.server.peers.ToHub.FeedStart;
 import dev.hawser.server.peers.ToHub.Pledge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;

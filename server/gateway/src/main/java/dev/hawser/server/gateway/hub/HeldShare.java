@@ -1,8 +1,8 @@
 package dev.hawser.server.gateway.hub;
 
-import dev.hawser.kernel.bytes.Slice;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
@@ -147,7 +147,7 @@ final class HeldShare {
             add(unclosed.remove());
         }
         if (hasAppended || unclosed.size() < before) {
-hasAppended = false;
+            hasAppended = false;
             publish(closed);
         }
     }

@@ -10,4 +10,5 @@ import dev.hawser.server.shares.ShareCopy;
  * @param lastTime the time of the newest entry, or else the base's
  * @param version tells how much of the heap it comes to take for whoever keeps it
  */
-public record ShareWindow(ShareCopy base, long baseTime, long horizon, Entries tail, long lastTime, Turnover.Version version) {}
+public record ShareWindow(
+        ShareCopy base, long baseTime, long horizon, Entries tail, long lastTime, Turnover.Version version) {}

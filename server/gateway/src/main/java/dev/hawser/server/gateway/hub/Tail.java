@@ -22,7 +22,7 @@ final class Tail {
 
     void append(long time, Slice entry) {
         invariant(from == to || time >= lastTime, "an entry at %s follows one at %s", time, lastTime);
-lastTime = time;
+        lastTime = time;
         if (to == times.length || bytes.length - offsets[to] < entry.length()) {
             move(entry.length());
         }

@@ -1,12 +1,12 @@
 package dev.hawser.server.gateway.safety;
 
-import dev.hawser.server.peers.ClosedTimes;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.peers.ClosedTimes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +49,8 @@ public final class Capture {
      *
      * @param needsFreshCopy picks the shares whose copies must be replaced, among these and those that join
      */
-    public static @Nullable Capture of(OpenShare[] open, GroupProgress[] groups, long view, Predicate<OpenShare> needsFreshCopy) {
+    public static @Nullable Capture of(
+            OpenShare[] open, GroupProgress[] groups, long view, Predicate<OpenShare> needsFreshCopy) {
         // The closed time must be read before the windows, for them to be complete up to it.
         var capture = new Capture(view, closedTimeOf(open, groups), needsFreshCopy);
         for (OpenShare share : open) {
