@@ -26,6 +26,11 @@ import dev.hawser.cli.setup.ServerCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -75,7 +80,11 @@ public final class HawserCommand {
     /** Runs the command line, with some subcommands beyond those of the server's distribution. */
     public static void runAndExit(String[] arguments, Class<?>... moreSubcommands) {
         Logging.configure("warn");
-        System.exit(commandLine(moreSubcommands).execute(arguments));
+        CommandLine root = commandLine(moreSubcommands);
+        // System.out hides a closed pipe or a full disk, and 'changes' would acknowledge lines that nobody got.
+        var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
+        root.setOut(new PrintWriter(out, true, StandardCharsets.UTF_8));
+        System.exit(root.execute(arguments));
     }
 
     static CommandLine commandLine(Class<?>... moreSubcommands) {

@@ -82,6 +82,24 @@ class CommandsTest {
                     .contains(
                             id.toString(), "\"key\":\"A-1\",\"before\":null,\"after\":{\"holds\":\"box\",\"tier\":1}");
             hawser.run(tx -> slots.put(tx, "A-3", new Slot("drum", 2)));
+            Process unread = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            HawserCommand.class.getName(),
+                            "changes",
+                            "-c",
+                            addresses,
+                            "--consumer",
+                            "billing",
+                            "--until-now",
+                            "yard/*")
+                    .start();
+            unread.getInputStream().close();
+            assertThat(unread.waitFor())
+                    .as("with a closed pipe, which must acknowledge nothing")
+                    .isEqualTo(1);
             assertThat(run("consumers", "-c", addresses).out()).containsPattern("billing +yard/\\* +anonymous");
 
             hawser.create("call/7");

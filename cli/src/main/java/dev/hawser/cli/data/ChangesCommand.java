@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
         header = "Print every commit to some shares as a line of JSON, from where a named consumer left off.",
         description =
                 "The cluster keeps the consumer's position, which is raised once lines have been written. So after a kill some lines may"
-                        + " come again, and none is left out. A new consumer starts at the oldest commit that is retained.",
+                        + " come again. A pipe takes lines that its reader may never see: to be sure, store each line's position, and resume with --after. A new consumer starts at the oldest commit that is retained.",
         exitCodeListHeading = "%nExit status:%n",
         exitCodeList = {
             "0:it has caught up",
