@@ -45,10 +45,12 @@ public record Bookmark(int group, long era, long index) {
 
     static <T> List<T> readList(ByteReader in, Function<ByteReader, T> read, ToIntFunction<T> group) {
         List<T> bookmarks = in.readList(read);
-        ByteReader.require(
-                bookmarks.size() <= MAX_COUNT
-                        && bookmarks.stream().mapToInt(group).allMatch(number -> number < MAX_COUNT),
-                "there are bookmarks for more groups than a cluster can have");
+        // Each attempt brings such a list to the leader, where a stream would cost as much as the rest of the reading.
+        boolean fit = bookmarks.size() <= MAX_COUNT;
+        for (T bookmark : bookmarks) {
+            fit &= group.applyAsInt(bookmark) < MAX_COUNT;
+        }
+        ByteReader.require(fit, "there are bookmarks for more groups than a cluster can have");
         return bookmarks;
     }
 }
