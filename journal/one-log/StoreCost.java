@@ -76,7 +76,10 @@ public class StoreCost {
             return type.cast(java.lang.reflect.Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (self, method, given) -> switch (method.getName()) {
                 case "propose" -> PROPOSED.add((byte[]) given[0]);
                 case "servers" -> List.of(99);
-                case "groupCount" -> 1;
+                case "groupCount", "highestGroup" -> 1;
+                case "dataGroups" -> List.of(1);
+                case "hasSoleDataGroup" -> true;
+                case "announceCommits" -> null;
                 case "risingVersion" -> 0L;
                 case "storeSet" -> dev.hawser.server.directory.StoreSet.UNNAMED;
                 case "readOnly" -> dev.hawser.server.directory.ReadOnly.NEVER;
@@ -126,7 +129,9 @@ public class StoreCost {
                             restoring.run(() -> restore.accept(chunk[0]));
                         }
                     }
-                    System.out.printf("restored in %d ms%n", restoring.nanos / 1_000_000);
+                    if (restore != null) {
+                        System.out.printf("restored in %d ms%n", restoring.nanos / 1_000_000);
+                    }
                 }
             }
             System.out.printf("leader %s  follower %s  checkpoint of %d MB %s  sent %d B  commits %d denials %d%n",
