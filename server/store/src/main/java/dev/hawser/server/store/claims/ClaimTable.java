@@ -3,6 +3,7 @@ package dev.hawser.server.store.claims;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -127,7 +128,7 @@ public final class ClaimTable<H> {
     public boolean mayMeet(Attempt attempt) {
         for (int part = 0; !shares.isEmpty() && part < attempt.parts().size(); part++) {
             OfShare<H> share = shares.get(attempt.shareOf(part));
-            if (share != null && share.mayMeet(attempt.parts().get(part))) {
+            if (share != null && share.mayMeet(attempt.parts(), part)) {
                 return true;
             }
         }
@@ -279,7 +280,20 @@ public final class ClaimTable<H> {
             return peers;
         }
 
-        boolean mayMeet(Part part) {
+        /** A few held keys in a busy share must not have all its plain attempts decoded. */
+        boolean mayMeet(List<Part> parts, int part) {
+            if (!(parts instanceof PlainParts plain)) {
+                return mayMeet(parts.get(part));
+            }
+            for (int item = plain.firstRead(part); item < plain.itemsThrough(part); item++) {
+                if (keys.containsKey(plain.key(item))) {
+                    return true;
+                }
+            }
+            return !ranges.isEmpty();
+        }
+
+        private boolean mayMeet(Part part) {
             if (!ranges.isEmpty() || !part.guards().isEmpty()) {
                 return true;
             }

@@ -118,8 +118,7 @@ final class LibraryIds {
         } else if (earlier.isCommit()) {
             return false;
         } else if (verdict.isCommit() || verdict.attempt() > earlier.attempt()) {
-            origin.verdicts.remove(id.birth());
-            origin.verdicts.add(verdict);
+            origin.verdicts.replace(verdict);
         }
         return true;
     }

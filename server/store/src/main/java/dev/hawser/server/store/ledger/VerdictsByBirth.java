@@ -57,6 +57,21 @@ final class VerdictsByBirth {
         }
         int index = tail++ - later;
         move(index, index + 1, later);
+        set(index, verdict);
+    }
+
+    /** Takes a verdict on a birth that has one. */
+    void replace(Verdict verdict) {
+        int index = indexOf(verdict.birth());
+        if (index < tail && birthAt(index) == verdict.birth() && verdict.groups().isEmpty()) {
+            set(index, verdict);
+        } else {
+            remove(verdict.birth());
+            add(verdict);
+        }
+    }
+
+    private void set(int index, Verdict verdict) {
         queue[index * WORDS] = verdict.birth();
         queue[index * WORDS + 1] = verdict.detail();
         queue[index * WORDS + 2] = (verdict.isCommit() ? Long.MIN_VALUE : 0)

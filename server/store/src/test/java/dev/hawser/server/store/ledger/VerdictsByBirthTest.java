@@ -18,7 +18,6 @@ class VerdictsByBirthTest {
         for (long now = 20; now < 40_000; now++) {
             long birth = random.nextInt(10) == 0 ? random.nextLong(now) : now - random.nextInt(20);
             assertThat(verdicts.get(birth)).isEqualTo(expected.get(birth));
-            if (!expected.containsKey(birth)) {
                 var verdict = new Verdict(
                         random.nextBoolean() ? Verdict.Kind.COMMITTED : Verdict.Kind.DENIED,
                         birth,
@@ -26,8 +25,10 @@ class VerdictsByBirthTest {
                         random.nextLong(),
                         random.nextInt(),
                         random.nextInt(20) == 0 ? List.of(1, 2) : List.of());
+            if (expected.put(birth, verdict) == null) {
                 verdicts.add(verdict);
-                expected.put(birth, verdict);
+            } else {
+                verdicts.replace(verdict);
             }
             if (random.nextInt(now / 5000 % 2 == 0 ? 10 : 2000) == 0) {
                 long from = random.nextInt(300) == 0 ? 0 : birth - random.nextInt(10);
@@ -36,7 +37,7 @@ class VerdictsByBirthTest {
                 verdicts.remove(from, birth, shown::add);
                 assertThat(shown)
                         .isEqualTo(removed.stream()
-                                .filter(verdict -> !verdict.groups().isEmpty())
+                                .filter(each -> !each.groups().isEmpty())
                                 .toList());
                 removed.clear();
             }
