@@ -13,7 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.util.*;
 
 /**
- * What a commit costs a store, without sockets, Raft or disks. One thread runs the leader and a follower of a group with a sixth
+ * What a commit costs a store, without sockets, Raft, disks or history. One thread runs the leader and a follower of a group with a sixth
  * of the data of peak, and gives it that workload's ordinary transactions, 10,000 to each second of a clock that it moves by hand.
  *
  * <p>Run: java -cp 'LIB/*' StoreCost.java [ROUNDS]. With -DperMilli=60 -Dhubs=0 it is a leader of the whole port that feeds nobody.
@@ -62,7 +62,7 @@ public class StoreCost {
 
         Node() {
             group = new StoreGroup(1, 0, loop, new ClusterClock(loop::nowMicros), new Paths(this, loop::nowMicros, Silence.SHIPPED), stub(Roster.class),
-                    StoreSettings.DEFAULT, new MemoryBudget(1L << 40), Heap.boundless(), Meters.NONE);
+                    StoreSettings.DEFAULT, new MemoryBudget(1L << 40), Heap.boundless(), Meters.NONE, stub(dev.hawser.server.store.history.ReplicaHistory.class));
             machine = group.machine();
             group.start(stub(Replica.class));
         }
@@ -79,6 +79,8 @@ public class StoreCost {
                 case "groupCount", "highestGroup" -> 1;
                 case "dataGroups" -> List.of(1);
                 case "hasSoleDataGroup" -> true;
+                case "attach" -> new dev.hawser.server.store.history.Recorder();
+                case "guard" -> given[0];
                 case "announceCommits" -> null;
                 case "risingVersion" -> 0L;
                 case "storeSet" -> dev.hawser.server.directory.StoreSet.UNNAMED;
@@ -245,7 +247,7 @@ public class StoreCost {
             return validate(List.of(new Part(share, List.of(container, source, sink), List.of(), List.of(moved, leave, enter))));
         }
         var one = new Part(share, List.of(container, source), List.of(), List.of(new Change.Delete(container), leave));
-        var two = new Part(target, List.of(sink), List.of(), List.of(new Change.Put(container, container()), enter));
+        var two = new Part(target, List.of(sink), List.of(), List.of(new Write.Replace(container, container()), enter));
         return validate(share < target ? List.of(one, two) : List.of(two, one));
     }
 

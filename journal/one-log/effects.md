@@ -2,7 +2,7 @@
 
 A leader now decides each attempt once, before it is replicated, and logs what came of it. Every replica applies that, and validates nothing.
 **A follower takes about a quarter less time for a commit, and the leader about as much as before. The goal of 3 µs is missed, and no whole cluster has been shown to be faster.**
-Half of the leader's time is now the applying of its own log, on the same thread. Moving that away is [next](#next).
+Half of the leader's time is now the applying of its own log, on the same thread. [A later change](store.md) made that cheaper.
 
 ## The problem
 

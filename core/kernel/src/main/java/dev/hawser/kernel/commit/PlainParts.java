@@ -9,14 +9,15 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.objects.Write;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a <em>plain</em> attempt, as a leader has them: a small one that only reads keys, and puts, patches or deletes. Its writes
- * are already encoded as its entries will be. So a leader can mostly decide it by the hashes of its keys, and decodes it only if in doubt.
+ * The parts of a <em>plain</em> attempt, as a leader has them: a small one that only reads keys, and puts, patches, replaces or deletes. Its writes
+ * are already encoded nearly as its entries will be. So a leader can mostly decide it by the hashes of its keys, and decodes it only if in doubt.
  *
  * <p>Its reads and writes are numbered through as <em>items</em>: first a part's reads, then its writes, then the next part's.
  */
@@ -79,7 +80,7 @@ public final class PlainParts extends AbstractList<Part> implements EncodedList 
             int kind = in.readByte();
             boolean isPlain = noteKey(in, start)
                     && switch (kind) {
-                        case ChangeCursor.PUT, ChangeCursor.PATCH -> passBytes(in) >= 0;
+                        case ChangeCursor.PUT, ChangeCursor.PATCH, Write.REPLACE -> passBytes(in) >= 0;
                         case ChangeCursor.DELETE -> !mayRepeatAKey(firstWrite(part));
                         default -> false;
                     };
@@ -173,8 +174,26 @@ public final class PlainParts extends AbstractList<Part> implements EncodedList 
         return array[startOf(write)] == ChangeCursor.DELETE;
     }
 
+    /** Tells whether a write is a {@link Write.Replace}, which is a patch with a condition. */
+    public boolean isReplace(int write) {
+        return array[startOf(write)] == Write.REPLACE;
+    }
+
+    public Write write(int write) {
+        return Write.read(readerAt(startOf(write)));
+    }
+
     public Change change(int write) {
-        return Change.read(readerAt(startOf(write)));
+        Write decodedWrite = write(write);
+        return decodedWrite instanceof Write.Replace replace
+                ? new Change.Patch(replace.key(), replace.fields())
+                : (Change) decodedWrite;
+    }
+
+    /** Reads from the memory that deciding it will need. */
+    public int load() {
+        int end = endOf(partCount - 1);
+        return rows[rows.length - 1] + array[offset] + array[(offset + end) / 2] + array[end - 1];
     }
 
     /** Returns the length of the encoding of one of a part's writes. */
@@ -185,7 +204,14 @@ public final class PlainParts extends AbstractList<Part> implements EncodedList 
     /** Returns the writes of a part that has some, as a {@link LogEntry} has its changes. */
     public Slice changes(int part) {
         int start = startOf(firstWrite(part));
-        return new Slice(array, start, endOf(part) - start);
+        var changes = new Slice(array, start, endOf(part) - start);
+        for (int write = firstWrite(part); write < itemsThrough(part); write++) {
+            if (isReplace(write)) {
+                changes = changes.offset() == 0 ? changes : Slice.of(Arrays.copyOfRange(array, start, endOf(part)));
+                changes.array()[startOf(write) - start] = ChangeCursor.PATCH;
+            }
+        }
+        return changes;
     }
 
     int heldBytes() {

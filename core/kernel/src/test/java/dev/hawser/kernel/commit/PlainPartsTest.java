@@ -59,7 +59,7 @@ class PlainPartsTest {
         for (Part part : List.of(
                 new Part(1, List.of(KeyRange.ORDINARY), List.of(), List.of(PUT)),
                 new Part(1, List.of(), List.of(new Guard.Presence(A, true)), List.of(PUT)),
-                writing(List.of(new Write.Replace(A, Fields.NONE))),
+                writing(List.of(new Write.PatchIfPresent(A, Fields.NONE))),
                 writing(List.of(new Change.Add(A, 1))),
                 writing(List.of(DELETE, DELETE)),
                 writing(Collections.nCopies(33, PATCH)),

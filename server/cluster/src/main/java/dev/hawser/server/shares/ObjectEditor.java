@@ -28,6 +28,9 @@ public final class ObjectEditor implements Workspace {
     /** Bringing so many pages' times into the tree takes a few milliseconds. */
     private static final int MAX_LAGGING = 8192;
 
+    /** So does noting so many hints anew. A larger share gets its hints back as its pages are searched for. */
+    private static final int MAX_HINTS_AT_ONCE = 100_000;
+
     private final TreeEditor<Integer> tree;
     private final PagesByNumber pages;
 
@@ -158,11 +161,22 @@ public final class ObjectEditor implements Workspace {
         if (!isPresent) {
             index = Page.countBelow(page, key);
             absentKey = key;
-        } else if (!isFork) {
+        } else {
             // Its neighbours have mostly lost their hints for the same reason.
-            hints.fit(size);
-            for (int each = 0; each < Page.count(page); each++) {
-                hints.note(Page.hash(page, each), Page.number(page));
+            noteHints(page);
+        }
+    }
+
+    private void noteHints(byte[] noted) {
+        for (int each = 0; !isFork && each < Page.count(noted); each++) {
+            hints.note(Page.hash(noted, each), Page.number(noted));
+        }
+    }
+
+    private void fitHints() {
+        if (!isFork && hints.fit(size) && size <= MAX_HINTS_AT_ONCE) {
+            for (int number = 1; number < pages.nextNumber(); number++) {
+                noteHints(pages.get(number));
             }
         }
     }
@@ -285,7 +299,8 @@ public final class ObjectEditor implements Workspace {
         if (!isPresent) {
             size++;
             appendedTo = isLast ? Page.number(page) : 0;
-            if (!isFork && !isInOrder) {
+            fitHints();
+            if (!isFork) {
                 hints.note(hash, Page.number(page));
             }
         }
@@ -365,7 +380,7 @@ public final class ObjectEditor implements Workspace {
     private void split(int cut, Key key) {
         int count = Page.count(page);
         install(part(Page.bound(page), 0, cut), page);
-        install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE);
+        noteHints(install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE));
     }
 
     private byte[] part(Key bound, int from, int to) {
@@ -401,7 +416,7 @@ public final class ObjectEditor implements Workspace {
         releasedBytes += Page.stamp(page) <= frozenStamp ? page.length : 0;
         pages.set(Page.number(page), Page.NONE);
         freeNumbers.push(Page.number(page));
-        hints.fit(isFork ? 0 : size);
+        fitHints();
         page = Page.NONE;
     }
 

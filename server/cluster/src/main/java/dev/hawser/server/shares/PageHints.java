@@ -43,12 +43,14 @@ final class PageHints {
         hints[bucket + (way < WAYS ? way : number % WAYS)] = tag | (number & MAX_NUMBER);
     }
 
-    /** Starts again if its size does not suit so many keys. */
-    void fit(int keyCount) {
+    /** Starts again if its size does not suit so many keys, and tells whether it has. */
+    boolean fit(int keyCount) {
         int wanted = (int) Math.min(MAX_HINTS, Math.max(WAYS, 2L * keyCount));
         if (hints.length < wanted || hints.length > 4 * wanted) {
             hints = new int[Integer.highestOneBit(2 * wanted - 1)];
+            return true;
         }
+        return false;
     }
 
     private int bucketOf(int hash) {

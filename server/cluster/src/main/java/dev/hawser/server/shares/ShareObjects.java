@@ -105,12 +105,9 @@ public final class ShareObjects implements ShareView {
         return objects;
     }
 
-    /** Notes the look-ups in trees that it takes to delete the key, or to add it. */
-    void prefetchTrees(Key key, boolean mayBeNew, Prefetcher prefetcher) {
+    /** Notes the look-up that it takes to remember the key's delete, or to forget it. */
+    void prefetchDelete(Key key, Prefetcher prefetcher) {
         prefetcher.add(deletes, key);
-        if (mayBeNew) {
-            objects.prefetchTree(key, prefetcher);
-        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.server.shares;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ public final class SharePrefetcher {
     private final Prefetcher trees = new Prefetcher();
     private final int[] ids = new int[MAX_KEYS];
     private final int[] hashes = new int[MAX_KEYS];
+    private final Key[] keys = new Key[MAX_KEYS];
     private final ShareObjects[] shares = new ShareObjects[MAX_KEYS];
 
     /** Not an array of pages, since a store into one would wait for the page in order to check its type. */
@@ -52,10 +54,18 @@ public final class SharePrefetcher {
         }
     }
 
-    /** Loads what the look-ups will need if their keys are present, and forgets them. */
+    /** Does the same for a key that may well be absent, and is then searched for in the tree. */
+    public void add(int share, Key key) {
+        if (!isFull()) {
+            keys[count] = key;
+            add(share, key.hashCode());
+        }
+    }
+
+    /** Loads what the look-ups will need, and forgets them. */
     public void run() {
         loadHinted();
-        clear();
+        loadUnhinted();
     }
 
     /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
@@ -63,15 +73,25 @@ public final class SharePrefetcher {
         loadHinted();
         for (int i = 0; i < count; i++) {
             if (starts[i] == 0 || changes[i].isDelete()) {
-                shares[i].prefetchTrees(changes[i].key(), starts[i] == 0, trees);
+                keys[i] = changes[i].key();
+                shares[i].prefetchDelete(keys[i], trees);
+            }
+        }
+        loadUnhinted();
+    }
+
+    private void loadUnhinted() {
+        int unhinted = 0;
+        for (int i = 0; i < count; i++) {
+            if (starts[i] == 0 && keys[i] != null) {
+                shares[i].editor().prefetchTree(keys[i], trees);
+                shares[unhinted] = shares[i];
+                keys[unhinted++] = keys[i];
             }
         }
         trees.run();
-        int unhinted = 0;
-        for (int i = 0; i < count; i++) {
-            if (starts[i] == 0) {
-                pages[unhinted++] = shares[i].editor().table().pageFor(changes[i].key());
-            }
+        for (int i = 0; i < unhinted; i++) {
+            pages[i] = shares[i].editor().table().pageFor(keys[i]);
         }
         loadWhole(unhinted);
         clear();
@@ -124,6 +144,7 @@ public final class SharePrefetcher {
 
     private void clear() {
         Arrays.fill(shares, 0, count, null);
+        Arrays.fill(keys, 0, count, null);
         Arrays.fill(pages, 0, count, null);
         count = 0;
     }

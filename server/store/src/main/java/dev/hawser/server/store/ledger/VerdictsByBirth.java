@@ -63,7 +63,9 @@ final class VerdictsByBirth {
     /** Takes a verdict on a birth that has one. */
     void replace(Verdict verdict) {
         int index = indexOf(verdict.birth());
-        if (index < tail && birthAt(index) == verdict.birth() && verdict.groups().isEmpty()) {
+        if (index < tail
+                && birthAt(index) == verdict.birth()
+                && verdict.groups().isEmpty()) {
             set(index, verdict);
         } else {
             remove(verdict.birth());

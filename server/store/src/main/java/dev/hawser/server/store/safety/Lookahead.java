@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prefetches what the commands that are about to be decided will look at. It only reads, so no rule of the protocol rests on it. */
 final class Lookahead {
-    private static final int MAX_KEYS = 256;
+    private static final int MAX_ITEMS = 48;
+    private static final int MAX_KEYS = 512;
 
     private static final long ALWAYS = -1;
     private static final long NEVER = Long.MAX_VALUE;
@@ -27,6 +28,7 @@ final class Lookahead {
     private final int[] hashes = new int[MAX_KEYS];
     private final long[] snapshots = new long[MAX_KEYS];
     private final List<TxId> ids = new ArrayList<>();
+    private final List<Command.Validate> commands = new ArrayList<>();
     private int keyCount;
 
     @SuppressWarnings("UnusedVariable")
@@ -40,12 +42,26 @@ final class Lookahead {
     /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
     <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
         int count = 0;
-        for (Iterator<T> next = items.iterator(); next.hasNext() && count + keyCount < MAX_KEYS; count++) {
+        for (Iterator<T> next = items.iterator(); next.hasNext() && count < MAX_ITEMS; count++) {
             if (commandOf.apply(next.next()) instanceof Command.Validate validate) {
-                add(validate.attempt());
+                commands.add(validate);
             }
         }
+        // Attempts that have waited behind others have left the cache themselves.
         long sum = 0;
+        for (Command.Validate command : commands) {
+            Attempt attempt = command.attempt();
+            sum += attempt.id().birth() + (attempt.parts() instanceof PlainParts parts ? parts.load() : 0);
+        }
+        for (Command.Validate command : commands) {
+            sum += command.author().identity().length()
+                    + command.author().label().length();
+        }
+        for (Command.Validate command : commands) {
+            sum += command.groups().size() + command.attempt().acknowledgement().highestTime();
+        }
+        commands.forEach(command -> add(command.attempt()));
+        commands.clear();
         for (int i = 0; i < keyCount; i++) {
             sum += recent.timeOf(slots[i]) + state.share(shares[i]).horizon();
         }
@@ -68,10 +84,15 @@ final class Lookahead {
         add(RecentWrites.hashOf(attempt.id()), 0, 0, NEVER);
         if (attempt.parts() instanceof PlainParts parts) {
             for (int part = 0; part < parts.size(); part++) {
-                for (int item = parts.firstRead(part); item < parts.itemsThrough(part); item++) {
-                    long after =
-                            item < parts.firstWrite(part) ? attempt.snapshot() : parts.isDelete(item) ? ALWAYS : NEVER;
-                    addKey(parts.share(part), parts.hash(item), after);
+                int share = parts.share(part);
+                for (int read = parts.firstRead(part); read < parts.firstWrite(part); read++) {
+                    addKey(share, parts.hash(read), attempt.snapshot());
+                }
+                for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
+                    addKey(share, parts.hash(write), NEVER);
+                    if (parts.isDelete(write) || parts.isReplace(write)) {
+                        state.prefetcher.add(share, parts.key(write));
+                    }
                 }
             }
             return;

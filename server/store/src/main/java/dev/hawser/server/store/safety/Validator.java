@@ -93,6 +93,11 @@ public final class Validator {
                 if (parts.isDelete(write) && share.sizeOf(parts.key(write)) < 0) {
                     return false;
                 }
+                if (parts.isReplace(write)
+                        && parts.write(write) instanceof Write.Replace replace
+                        && !replace.covers(share.objectAt(replace.key()))) {
+                    return false;
+                }
             }
         }
         return mostBytes <= Effort.LITTLE_BYTES;

@@ -18,13 +18,13 @@ class VerdictsByBirthTest {
         for (long now = 20; now < 40_000; now++) {
             long birth = random.nextInt(10) == 0 ? random.nextLong(now) : now - random.nextInt(20);
             assertThat(verdicts.get(birth)).isEqualTo(expected.get(birth));
-                var verdict = new Verdict(
-                        random.nextBoolean() ? Verdict.Kind.COMMITTED : Verdict.Kind.DENIED,
-                        birth,
-                        random.nextInt(Integer.MAX_VALUE),
-                        random.nextLong(),
-                        random.nextInt(),
-                        random.nextInt(20) == 0 ? List.of(1, 2) : List.of());
+            var verdict = new Verdict(
+                    random.nextBoolean() ? Verdict.Kind.COMMITTED : Verdict.Kind.DENIED,
+                    birth,
+                    random.nextInt(Integer.MAX_VALUE),
+                    random.nextLong(),
+                    random.nextInt(),
+                    random.nextInt(20) == 0 ? List.of(1, 2) : List.of());
             if (expected.put(birth, verdict) == null) {
                 verdicts.add(verdict);
             } else {

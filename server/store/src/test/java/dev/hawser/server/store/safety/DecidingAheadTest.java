@@ -159,7 +159,7 @@ class DecidingAheadTest {
             for (int share = 1 + random.nextInt(SHARES); share <= SHARES; share += 1 + random.nextInt(4)) {
                 parts.add(
                         isMostlyPlain && random.nextInt(4) > 0
-                                ? new Part(share, some(1, this::key), List.of(), some(2, () -> write(3)))
+                                ? new Part(share, some(1, this::key), List.of(), some(2, this::plainWrite))
                                 : new Part(share, some(1, this::read), some(0, this::guard), some(2, () -> write(10))));
             }
             var id = new TxId(1 + random.nextInt(2), sent.size(), state.last() + 1);
@@ -254,6 +254,10 @@ class DecidingAheadTest {
                 case 2 -> new Guard.Matches(key(), fields());
                 default -> new Guard.Between(COUNTER, -2, 2);
             };
+        }
+
+        private Write plainWrite() {
+            return random.nextInt(4) == 0 ? new Write.Replace(key(), fields()) : write(3);
         }
 
         private Write write(int kinds) {
