@@ -33,7 +33,6 @@ public final class ContentsEditor {
     private static final int WORTH_A_HELPER_BYTES = 32 << 10;
 
     private final Executor helper;
-    private final ChangeCursor change = new ChangeCursor();
     private Pages base;
     private @Nullable Tail tail;
     private @Nullable EarlyFold earlyFold;
@@ -54,12 +53,14 @@ public final class ContentsEditor {
 
     /** Applies the encoded changes of a log entry, and tells whether any was to a reserved key. */
     public boolean apply(Slice changes) {
+        // One that was kept would have left the processor's cache since the share's last frame.
+        var change = new ChangeCursor();
         boolean reserved = false;
         int end = changes.offset() + changes.length();
         for (int next = changes.offset(); next < end; next = change.end()) {
             reserved |= change.moveTo(changes.array(), next, end).hasReservedKey();
             if (tail == null || !tail.append(change)) {
-                applyWithoutRoom();
+                applyWithoutRoom(change);
             }
         }
         return reserved;
@@ -84,8 +85,6 @@ public final class ContentsEditor {
     }
 
     public Contents freeze() {
-        // The cursor would keep the frame's message alive for as long as the share is quiet.
-        change.release();
         if (tail != null && tail.scanned && tail.capacityBytes() > SHORT_TAIL_BYTES) {
             fold();
         }
@@ -124,7 +123,7 @@ public final class ContentsEditor {
         return true;
     }
 
-    private void applyWithoutRoom() {
+    private void applyWithoutRoom(ChangeCursor change) {
         if (!takeEarlyFold() && tail != null) {
             makeRoom(tail);
         }

@@ -13,6 +13,8 @@ final class Fold {
     /** A page that ends up smaller takes in the next. */
     private static final int SPARSE_BYTES = PageWriter.MAX_BYTES / 4;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final SortedChanges changes;
     private final TreeEditor<byte[]> byBound;
     private final PageWriter writer = new PageWriter();
@@ -21,6 +23,9 @@ final class Fold {
     private int next;
     private int size;
     private long bytes;
+
+    /** Keeps the compiler from dropping the loads that bring a page into the cache, all lines at once. */
+    int loaded;
 
     /** Takes at least one change. */
     Fold(Pages base, SortedChanges changes) {
@@ -49,6 +54,11 @@ final class Fold {
     /** Gives the writer the walk's page, with the changes that belong to it. */
     private void mergePage() {
         byte[] page = walk.page();
+        int any = 0;
+        for (int line = 0; line < Math.min(page.length, PageWriter.MAX_BYTES); line += CACHE_LINE_BYTES) {
+            any |= page[line];
+        }
+        loaded = any;
         int copied = 0;
         while (next < changes.count() && walk.endsAbove(changes, next)) {
             copied = mergeKey(page, copied);

@@ -54,6 +54,9 @@ final class Tail {
     private int count;
     private int usedBytes;
 
+    /** Keeps the compiler from dropping loads that only fill the cache. */
+    int loaded;
+
     /** Set by readers that needed the objects in order, and had to fold for themselves. */
     volatile boolean scanned;
 
@@ -207,6 +210,11 @@ final class Tail {
      * @return a bit for each change at which its slot's count of patches and adds has wrapped around, the lowest for the last
      */
     private int indexBatch(int last) {
+        int any = 0;
+        for (int number = last - BATCH + 1; number <= last; number++) {
+            any |= index[placeOf((int) (notes[number] >>> HASH_SHIFT))];
+        }
+        loaded = any;
         int wrapped = 0;
         for (int number = last - BATCH + 1; number <= last; number++) {
             long note = notes[number];

@@ -54,6 +54,7 @@ final class LiveShare {
     private final long seed;
     private final Executor helper;
     private ShareCopy copy;
+    private List<Doubt> doubts = List.of();
 
     /** Has the copy and, while a frame is staged, that frame's changes too. */
     private ContentsEditor editor;
@@ -78,7 +79,7 @@ final class LiveShare {
 
     /** Those of a copy that has been set aside do not count, as no view will hold it. */
     List<Doubt> doubts() {
-        return unavailable && standing != Standing.CURRENT ? List.of() : copy.doubts();
+        return unavailable && standing != Standing.CURRENT ? List.of() : doubts;
     }
 
     boolean hasInDoubt(TxId id) {
@@ -132,6 +133,7 @@ final class LiveShare {
         copy = mayChangeDoubts
                 ? ShareCopy.of(name, generation, editor.fold())
                 : new ShareCopy(name, generation, editor.freeze(), before);
+        doubts = copy.doubts();
         standing = Standing.CURRENT;
         endStaging();
         return mayChangeDoubts && !doubts().equals(before);

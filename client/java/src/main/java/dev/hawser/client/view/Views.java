@@ -227,7 +227,9 @@ public final class Views {
             trailHasDoubts |= share.hasStagedDoubts();
             doubtsChanged |= share.keepStaged();
             unpublished.add(share);
-            downloads.forget(share.handle.id());
+            if (stagedCatchUp) {
+downloads.forget(share.handle.id());
+}
         }
         if ((doubtsChanged && doubts.recount(byId.values())) || stagedCatchUp) {
             trail.breakOff();

@@ -15,6 +15,8 @@ public final class ChangeCursor {
     public static final int PATCH = 3;
     public static final int ADD = 4;
 
+    private static final byte RESERVED_BYTE = Key.RESERVED.bytes()[0];
+
     private final ByteReader in = new ByteReader(Fields.NONE);
     private byte[] array = Fields.NONE;
     private int kind;
@@ -72,7 +74,7 @@ public final class ChangeCursor {
     }
 
     public boolean hasReservedKey() {
-        return keyEnd > keyStart && array[keyStart] == Key.RESERVED.bytes()[0];
+        return keyEnd > keyStart && array[keyStart] == RESERVED_BYTE;
     }
 
     /** Tells whether it is a patch or an add, whose result depends on the object before. */
