@@ -20,8 +20,13 @@ public sealed interface Change extends Write {
 
         @Override
         public void write(ByteWriter out) {
-            key.write(out.writeByte(ChangeCursor.PUT));
+            key.write(begin(out));
             out.writeBytes(object);
+        }
+
+        /** Begins a put, whose key and object must follow, each after its length. */
+        public static ByteWriter begin(ByteWriter out) {
+            return out.writeByte(ChangeCursor.PUT);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.shares;
 
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
@@ -126,6 +127,17 @@ public final class ObjectTable {
 
         public byte[] value() {
             return objectAt(page, index, apart);
+        }
+
+        /** Returns how many objects, from this one on and in its page, have keys below the given one. */
+        public int countNearbyBelow(Key key) {
+            return Math.min(end, Page.countBelow(page, key)) - index;
+        }
+
+        /** Writes the object as a {@link Change.Put}. */
+        public void writeAsPut(ByteWriter out) {
+            writeKey(Change.Put.begin(out));
+            writeValue(out);
         }
 
         /** Writes the key after its length. */

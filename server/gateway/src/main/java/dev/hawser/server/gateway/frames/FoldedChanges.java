@@ -36,6 +36,7 @@ final class FoldedChanges {
     private final ByteReader log;
     private ByteReader entry = new ByteReader(Fields.NONE);
     private final TreeMap<Key, OfKey> byKey = new TreeMap<>();
+    private @Nullable Key firstKey;
     private long entryTime;
     private long bytes;
     private long sharedBytes;
@@ -87,15 +88,19 @@ final class FoldedChanges {
         return byKey.size();
     }
 
-    /** Returns the lowest key that has not been taken. */
+    /** Returns the lowest key that has not been taken. All must have been folded. */
     @Nullable
     Key firstKey() {
-        return byKey.isEmpty() ? null : byKey.firstKey();
+        if (firstKey == null && !byKey.isEmpty()) {
+            firstKey = byKey.firstKey();
+        }
+        return firstKey;
     }
 
     /** Removes the changes of the lowest key, and returns them. There must be one. */
     OfKey takeFirst() {
         Map.Entry<Key, OfKey> first = byKey.pollFirstEntry();
+firstKey = null;
         OfKey ofKey = first.getValue();
         Slice shared = ofKey.shared;
         if (shared != null) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import java.util.Objects;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class NetChangePiece implements Piece {
     private static final Key END = KeyRange.ALL.to();
 
+    /** A section exceeds its room by one object. */
+    private static final int USUAL_EXCESS_BYTES = 1024;
+
     /** What the process had when the piece began. */
     private final ResumePoint start;
 
@@ -37,6 +41,7 @@ final class NetChangePiece implements Piece {
     private boolean hasObjects;
     private long baseKeysLeft;
     private Section.Kind kind;
+    private int lastSectionBytes;
     private boolean done;
 
     private NetChangePiece(
@@ -84,10 +89,11 @@ final class NetChangePiece implements Piece {
         if (!later.fold(room)) {
             return null;
         }
-        var changes = new ByteWriter(Math.min(room.bytes, 4096));
+        var changes = new ByteWriter(Math.min(room.bytes, 2 * lastSectionBytes) + USUAL_EXCESS_BYTES);
         for (; !done && room.work > 0 && changes.size() < room.bytes; room.work--) {
-            done = !writeNextKey(changes);
+            done = !writeUntouched(changes, room) && !writeNextKey(changes);
         }
+        lastSectionBytes = changes.size();
         // Even an empty share needs its fresh or resumed copy, which replaces what the process had.
         if (changes.size() == 0 && !(done && kind != Section.Kind.NET_CHANGE)) {
             return null;
@@ -129,6 +135,26 @@ final class NetChangePiece implements Piece {
 
     private static @Nullable Key lower(@Nullable Key one, @Nullable Key other) {
         return one == null || (other != null && other.compareTo(one) < 0) ? other : one;
+    }
+
+    /** Goes through some objects that are still as the base has them, and tells whether there were any. Most are, and need no decoding. */
+    private boolean writeUntouched(ByteWriter out, Room room) {
+        if (!hasObjects || start.stretches().size() > 1) {
+            return false;
+        }
+        Key touched = lower(hasDeletes ? deletes.key() : null, later.firstKey());
+        long since = start.viewOf(Key.EMPTY);
+        Key end = start.stretches().isEmpty() ? END : start.stretches().get(0).end();
+        int count = objects.countNearbyBelow(Objects.requireNonNull(lower(touched, end)));
+        for (int left = count; left > 0 && out.size() < room.bytes; left--) {
+            if (objects.time() > since) {
+                objects.writeAsPut(out);
+            }
+            hasObjects = objects.next();
+            baseKeysLeft--;
+            room.work--;
+        }
+        return count > 0;
     }
 
     private boolean writeNextKey(ByteWriter out) {
