@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.server.peers.Vote;
+import dev.hawser.kernel.wire.ToProcess.Committed;
 import static dev.hawser.server.gateway.Scene.add;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +36,35 @@ class FramesTest {
         assertThat(watcher.packets).hasSize(1);
         assertThat(watcher.entryTimes).containsExactly(first, second);
         assertThat(watcher.counters(yard)).isEqualTo(Map.of("a", 3L));
+    }
+
+    @Test
+    void aVerdictThatOvertakesItsFeedLeavesInThePacketOfItsFrame() {
+        ScriptedProcess writer = commitWithTheFeedLateBy(1);
+        assertThat(writer.packets).isEmpty();
+
+        scene.runMillis(1);
+        assertThat(writer.packets).hasSize(1);
+        assertThat(writer.take(Committed.class)).hasSize(1);
+        assertThat(writer.counters(yard)).containsKey("a");
+    }
+
+    @Test
+    void aVerdictWaitsForItsFrameNoLongerThanABeat() {
+        ScriptedProcess writer = commitWithTheFeedLateBy(250);
+
+        scene.runMillis(20);
+        assertThat(writer.take(Committed.class)).hasSize(1);
+        assertThat(writer.counters(yard)).isEmpty();
+    }
+
+    private ScriptedProcess commitWithTheFeedLateBy(int millis) {
+        ScriptedProcess writer = scene.process(yard);
+        var attempt = scene.submit(writer, yard);
+        scene.network = message -> List.of(message instanceof ToHub.Feed ? Micros.ofMillis(millis) : 0);
+        writer.packets.clear();
+        scene.first.vote(attempt, new Vote.Committed(scene.first.commit(yard, set("a", 1))));
+        return writer;
     }
 
     @Test
