@@ -31,7 +31,7 @@ Only the last was measured by itself.
 - **A slot of the beat is filled to 24 sessions** before the next is used. It showed no gain: attempts, votes and feeds wake a lane far more often than the beat does.
 - **A frame is written at once,** from a writer that is lent to the link.
 - **The hub appends entries without sorting them** when a feed is in order and closes them, as with one group it does.
-- A download copies untouched objects straight from the base's pages, and the secret that signs bookmarks is set up once.
+- A download copies untouched objects straight from the base's pages, which showed no clear gain, and the secret that signs bookmarks is set up once.
 - **The client indexes a tail 32 changes at a time.** Loading one slot of the index for each change was 14% of the client's loops, and indexing is now 1.2%.
 
 [`CopyCost.java`](thin-gateways/CopyCost.java) times 300 copies of a yard share. There were two alternated rounds on a very busy machine:
@@ -45,12 +45,19 @@ Only the last was measured by itself.
 Batches alone gained little. The loop's body is probably too long for the processor to have many loads under way. Folding gained nothing, and **a read may have become slower**, as it also goes through the unfinished batch.
 The drivers' total above shows no gain either.
 
+## Folding less often, which was dropped
+
+A hub folds each share every second, so most changes copy a cold page. [This patch](rarer-folds.patch) folds about every five seconds. We expected half the cost.
+In one pair of runs of `peak --scale 0.05` on a very busy machine, folds took 0.018 cores for 0.022, downloads 0.027 for 0.025, and the whole lane 0.31 for 0.29.
+It also keeps entries beyond the tail's set age, and four of `RandomFramesTest`'s eight seeds then fail where they provoke a net change. It was not tried on many machines, where folds weigh more.
+
 ## What is left, by its share of the profile
 
 None of this was built.
 
 1. **Fewer lanes while their sessions are light.** Two lanes for four about halved the cost of waking. But a session's load is unknown when it gets its lane, so packing would put a hundred busy clients on one thread. Sessions must first be able to change lanes.
    A lane with over 200 sessions also sends on every second beat only, which would be a gain by a longer beat.
-2. **The hubs' folds,** 0.25 cores. A share is folded every second, so most changes copy a cold page. Folding every five seconds should halve that, but makes downloads dearer.
+2. **The hubs' folds,** 0.25 cores here. In one run of full `peak` on 46 machines, which reached only 37,000 commits a second, they were 54%, 68% and 9% of three gateways' lanes, which were 28%, 21% and 25% busy.
+   The first two made few frames, so they probably held many shares for few sessions. A hub that dropped the bases which nobody downloads would not fold at all.
 3. **Pulses** are 4 of a console's 57 or so packets a second. They could wait for the beat if they said for how long they had waited. Leases and the choice of a gateway rest on their round trip.
 4. **In the client,** folds take 1.15 of the drivers' 9.4 cores, and the kernel's sockets and wakings 2.4.

@@ -228,8 +228,8 @@ public final class Views {
             doubtsChanged |= share.keepStaged();
             unpublished.add(share);
             if (stagedCatchUp) {
-downloads.forget(share.handle.id());
-}
+                downloads.forget(share.handle.id());
+            }
         }
         if ((doubtsChanged && doubts.recount(byId.values())) || stagedCatchUp) {
             trail.breakOff();

@@ -1,12 +1,12 @@
 package dev.hawser.server.shares;
 
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.OrderedMap;
 import dev.hawser.kernel.keys.Tree;
+import dev.hawser.kernel.objects.Change;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

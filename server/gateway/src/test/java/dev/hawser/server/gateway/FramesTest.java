@@ -1,15 +1,15 @@
 package dev.hawser.server.gateway;
 
-import dev.hawser.server.peers.Vote;
-import dev.hawser.kernel.wire.ToProcess.Committed;
 import static dev.hawser.server.gateway.Scene.add;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.Vote;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -100,7 +100,7 @@ final class FoldedChanges {
     /** Removes the changes of the lowest key, and returns them. There must be one. */
     OfKey takeFirst() {
         Map.Entry<Key, OfKey> first = byKey.pollFirstEntry();
-firstKey = null;
+        firstKey = null;
         OfKey ofKey = first.getValue();
         Slice shared = ofKey.shared;
         if (shared != null) {

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import java.util.Objects;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
@@ -14,6 +13,7 @@ import dev.hawser.server.memory.Room;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareCopy;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
