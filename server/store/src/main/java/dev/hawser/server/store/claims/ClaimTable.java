@@ -9,7 +9,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Write;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
@@ -29,10 +29,17 @@ public final class ClaimTable<H> {
     private static final int STEPS_PER_RANGE = 6;
 
     private final IntMap<OfShare<H>> shares = new IntMap<>();
+    private final ToLongFunction<? super H> rank;
     private final Comparator<? super H> order;
 
     /** Makes a table that keeps the holders of each key in the order, so that a long queue is never searched. */
     public ClaimTable(Comparator<? super H> order) {
+        this(holder -> 0, order);
+    }
+
+    /** Makes one that is quicker with long queues. The order must put lower ranks first, and a search asks it only about equal ones. */
+    public ClaimTable(ToLongFunction<? super H> rank, Comparator<? super H> order) {
+        this.rank = rank;
         this.order = order;
     }
 
@@ -78,8 +85,8 @@ public final class ClaimTable<H> {
         }
         if (hasRanges) {
             for (HeldRanges<H> held : HeldRanges.of(claims, holder)) {
-                List<HeldRanges<H>> peers = ofShare(held.first()).ranges;
-                peers.add(countBefore(peers, holder), held);
+                Peers<HeldRanges<H>> peers = ofShare(held.first()).ranges;
+                peers.insert(countBefore(peers, holder), rank.applyAsLong(holder), held);
                 ofShare(held.first()).claimCount += held.claimCount();
             }
         }
@@ -89,14 +96,14 @@ public final class ClaimTable<H> {
         return shares.computeIfAbsent(claim.share(), unused -> new OfShare<>());
     }
 
-    private boolean addOnce(List<Held<H>> peers, Held<H> held) {
+    private boolean addOnce(Peers<Held<H>> peers, Held<H> held) {
         int index = countBefore(peers, held.holder());
-        for (; index < peers.size() && peers.get(index).holder().equals(held.holder()); index++) {
+        for (; isAt(peers, index, held.holder()); index++) {
             if (peers.get(index).claim().mode() == held.claim().mode()) {
                 return false;
             }
         }
-        peers.add(index, held);
+        peers.insert(index, rank.applyAsLong(held.holder()), held);
         return true;
     }
 
@@ -108,7 +115,7 @@ public final class ClaimTable<H> {
                 continue;
             }
             if (claim.span() instanceof Key key) {
-                List<Held<H>> peers = share.keys.get(key);
+                Peers<Held<H>> peers = share.keys.get(key);
                 if (peers != null) {
                     share.claimCount -= removeFrom(peers, holder);
                     if (peers.isEmpty()) {
@@ -128,7 +135,10 @@ public final class ClaimTable<H> {
     public boolean mayMeet(Attempt attempt) {
         for (int part = 0; !shares.isEmpty() && part < attempt.parts().size(); part++) {
             OfShare<H> share = shares.get(attempt.shareOf(part));
-            if (share != null && share.mayMeet(attempt.parts(), part)) {
+            if (share != null
+                    && (attempt.parts() instanceof PlainParts plain
+                            ? share.mayMeet(plain, part)
+                            : share.mayMeet(attempt.parts().get(part)))) {
                 return true;
             }
         }
@@ -149,7 +159,8 @@ public final class ClaimTable<H> {
             }
             comparisons += share.ranges.size();
             if (claim.span() instanceof Key key) {
-                comparisons += share.keys.getOrDefault(key, List.of()).size();
+                Peers<Held<H>> peers = share.keys.get(key);
+                comparisons += peers == null ? 0 : peers.size();
             } else if (scannedShares.add(claim.share())) {
                 comparisons += share.claimCount;
             }
@@ -177,7 +188,7 @@ public final class ClaimTable<H> {
                 return held;
             }
         }
-        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+        for (Peers<Held<H>> peers : share.keysWithin(claim.span())) {
             for (Held<H> held : peers) {
                 if (!allowance.take(1)) {
                     return null;
@@ -213,7 +224,7 @@ public final class ClaimTable<H> {
                 i--) {
             last = share.ranges.get(i).find(claim.span(), allowance, held -> test.test(held.claim()));
         }
-        for (List<Held<H>> peers : share.keysWithin(claim.span())) {
+        for (Peers<Held<H>> peers : share.keysWithin(claim.span())) {
             if (!allowance.take(1)) {
                 break;
             }
@@ -227,7 +238,7 @@ public final class ClaimTable<H> {
         return one == null || (other != null && order.compare(other.holder(), one.holder()) > 0) ? other : one;
     }
 
-    private @Nullable Held<H> lastBefore(H limit, List<Held<H>> peers, Allowance allowance, Predicate<Claim> test) {
+    private @Nullable Held<H> lastBefore(H limit, Peers<Held<H>> peers, Allowance allowance, Predicate<Claim> test) {
         for (int i = countBefore(peers, limit) - 1; i >= 0 && allowance.take(1); i--) {
             if (test.test(peers.get(i).claim())) {
                 return peers.get(i);
@@ -237,10 +248,10 @@ public final class ClaimTable<H> {
     }
 
     /** Returns how many claims it has removed. */
-    private int removeFrom(List<? extends Holding<H>> peers, H holder) {
+    private int removeFrom(Peers<? extends Holding<H>> peers, H holder) {
         int from = countBefore(peers, holder);
         int to = from;
-        while (to < peers.size() && peers.get(to).holder().equals(holder)) {
+        while (isAt(peers, to, holder)) {
             to++;
         }
         int removed = 0;
@@ -250,12 +261,20 @@ public final class ClaimTable<H> {
         return removed;
     }
 
-    private int countBefore(List<? extends Holding<H>> peers, H holder) {
+    private boolean isAt(Peers<? extends Holding<H>> peers, int index, H holder) {
+        return index < peers.size()
+                && peers.rankAt(index) == rank.applyAsLong(holder)
+                && peers.get(index).holder().equals(holder);
+    }
+
+    private int countBefore(Peers<? extends Holding<H>> peers, H holder) {
+        long own = rank.applyAsLong(holder);
         int low = 0;
         int high = peers.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (order.compare(peers.get(middle).holder(), holder) < 0) {
+            long other = peers.rankAt(middle);
+            if (other < own || (other == own && order.compare(peers.get(middle).holder(), holder) < 0)) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -265,35 +284,35 @@ public final class ClaimTable<H> {
     }
 
     private static final class OfShare<H> {
-        final Map<Key, List<Held<H>>> keys = new HashMap<>();
-        final List<HeldRanges<H>> ranges = new ArrayList<>();
+        final Map<Key, Peers<Held<H>>> keys = new HashMap<>();
+        final Peers<HeldRanges<H>> ranges = new Peers<>();
         long claimCount;
 
-        /** The same in order, from when a range is first asked about. Most shares never see one. */
-        private @Nullable NavigableMap<Key, List<Held<H>>> ordered;
+        /** Has a bit for the hash of each key that was ever claimed. Most shares have a few for a moment, and are then dropped. */
+        private long hashBits;
 
-        List<Held<H>> peersOn(Key key) {
-            List<Held<H>> peers = keys.computeIfAbsent(key, unused -> new ArrayList<>(2));
+        /** The same in order, from when a range is first asked about. Most shares never see one. */
+        private @Nullable NavigableMap<Key, Peers<Held<H>>> ordered;
+
+        Peers<Held<H>> peersOn(Key key) {
+            hashBits |= 1L << key.hashCode();
+            Peers<Held<H>> peers = keys.computeIfAbsent(key, unused -> new Peers<>());
             if (ordered != null) {
                 ordered.put(key, peers);
             }
             return peers;
         }
 
-        /** A few held keys in a busy share must not have all its plain attempts decoded. */
-        boolean mayMeet(List<Part> parts, int part) {
-            if (!(parts instanceof PlainParts plain)) {
-                return mayMeet(parts.get(part));
-            }
+        boolean mayMeet(PlainParts plain, int part) {
             for (int item = plain.firstRead(part); item < plain.itemsThrough(part); item++) {
-                if (keys.containsKey(plain.key(item))) {
+                if ((hashBits & (1L << plain.hash(item))) != 0 && keys.containsKey(plain.key(item))) {
                     return true;
                 }
             }
             return !ranges.isEmpty();
         }
 
-        private boolean mayMeet(Part part) {
+        boolean mayMeet(Part part) {
             if (!ranges.isEmpty() || !part.guards().isEmpty()) {
                 return true;
             }
@@ -318,14 +337,14 @@ public final class ClaimTable<H> {
             }
         }
 
-        Collection<List<Held<H>>> keysWithin(Span span) {
+        Collection<Peers<Held<H>>> keysWithin(Span span) {
             if (span instanceof KeyRange range) {
                 if (ordered == null) {
                     ordered = new TreeMap<>(keys);
                 }
                 return ordered.subMap(range.from(), range.to()).values();
             }
-            List<Held<H>> peers = keys.get(span.from());
+            Peers<Held<H>> peers = keys.get(span.from());
             return peers == null ? List.of() : List.of(peers);
         }
     }

@@ -48,7 +48,10 @@ final class AttemptScheduler {
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final VoteRoutes voteRoutes;
-    private final Map<AttemptId, Request> unanswered = new HashMap<>();
+
+    /** It is sparse, so that a look-up seldom passes another request, which has long left the cache. */
+    private final Map<AttemptId, Request> unanswered = new HashMap<>(16, 0.25f);
+
     private final Map<Check, Attempt> unchecked = new HashMap<>();
     private final Map<AttemptId, Request> votingLast = new LinkedHashMap<>();
     private List<Request> waiting = new ArrayList<>();
@@ -279,16 +282,16 @@ final class AttemptScheduler {
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.orderAfter(request.after, command);
         Haste haste = request.hasTurn() ? Haste.NEXT : Haste.PACED;
-        Admitted.Entry admitted = turns.onAdmitted(command);
-        batcher.log(command, request.isHot ? Haste.OVERTAKE : haste, vote -> onApplied(request, admitted, vote));
+        request.admitted = turns.onAdmitted(command);
+        batcher.log(command, request.isHot ? Haste.OVERTAKE : haste, request);
     }
 
     private boolean waitsForMove(Request request) {
         return departures.holdsBack(request.attempt, context.nowMicros() - request.waitingSinceMicros);
     }
 
-    private void onApplied(Request request, Admitted.Entry admitted, @Nullable Vote vote) {
-        turns.onApplied(admitted);
+    private void onDecided(Request request, @Nullable Vote vote) {
+        turns.onApplied(Objects.requireNonNull(request.admitted));
         if (request.isHot && vote != null && waiting.isEmpty()) {
             // A whole queue waits for the next grant, and only one process for this vote. An attempt that waits may be
             // older, though.
@@ -358,7 +361,7 @@ final class AttemptScheduler {
     /** An attempt that writes nothing, as one lane has asked about it. Only a recheck has a denier. */
     private record Check(Mailbox lane, AttemptId id, int denier) {}
 
-    private static final class Request {
+    private final class Request implements Batcher.Callback {
         final AttemptId id;
         final List<Integer> groups;
         final Attempt attempt;
@@ -386,6 +389,8 @@ final class AttemptScheduler {
         @Nullable
         Tally othersVotes;
 
+        Admitted.@Nullable Entry admitted;
+
         Request(Mailbox lane, ToGroup.Validate message, int turnRequest, long arrivedAtMicros) {
             this.turnRequest = turnRequest;
             lanes = List.of(lane);
@@ -397,6 +402,19 @@ final class AttemptScheduler {
             waitingSinceMicros = arrivedAtMicros;
             id = AttemptId.of(attempt);
             heldBytes = attempt.heldBytes();
+        }
+
+        @Override
+        public void onApplied(@Nullable Vote vote) {
+            onDecided(this, vote);
+        }
+
+        @Override
+        public long prefetch() {
+            return id.id().birth()
+                    + groups.size()
+                    + lanes.get(0).server()
+                    + (admitted == null || admitted.isApplied() ? 0 : 1);
         }
 
         void addLane(Mailbox lane) {

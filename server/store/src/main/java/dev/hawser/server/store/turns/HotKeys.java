@@ -59,10 +59,13 @@ public final class HotKeys {
 
     /** Tells whether one of a turn's first writes is to a hot key. */
     public boolean areWrittenBy(ToGroup.QueueForTurn turn, long nowMicros) {
-        return turn.claims().stream()
-                .filter(claim -> claim.mode() == Claim.Mode.WRITE)
-                .limit(MAX_CLAIMS_COUNTED)
-                .anyMatch(claim -> isHot(claim, nowMicros));
+        int counted = 0;
+        for (Claim claim : turn.claims()) {
+            if (claim.mode() == Claim.Mode.WRITE && counted++ < MAX_CLAIMS_COUNTED && isHot(claim, nowMicros)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tells whether one of an attempt's first writes is to a hot key. */

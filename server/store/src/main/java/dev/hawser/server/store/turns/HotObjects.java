@@ -26,10 +26,12 @@ public final class HotObjects {
     }
 
     public void queued(ToGroup.QueueForTurn request) {
-        request.claims().stream()
-                .filter(claim -> claim.mode() != Claim.Mode.READ)
-                .limit(MAX_CLAIMS_COUNTED)
-                .forEach(claim -> count(new Place(claim.share(), claim.span().from()), request.label()));
+        int counted = 0;
+        for (Claim claim : request.claims()) {
+            if (claim.mode() != Claim.Mode.READ && counted++ < MAX_CLAIMS_COUNTED) {
+                count(new Place(claim.share(), claim.span().from()), request.label());
+            }
+        }
     }
 
     public void halve() {

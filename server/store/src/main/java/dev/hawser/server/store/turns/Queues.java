@@ -1,14 +1,13 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.store.claims.ClaimTable;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +24,20 @@ final class Queues {
     /** All who wait directly for a ticket are placed anew when it leaves. Beyond so many, they line up by age. */
     private static final int MAX_ABREAST = 16;
 
-    final ClaimTable<Seniority> allClaims = new ClaimTable<>(Comparator.naturalOrder());
-    final ClaimTable<Seniority> frontClaims = new ClaimTable<>(Comparator.naturalOrder());
-    final ClaimTable<Seniority> grantedClaims = new ClaimTable<>(Comparator.naturalOrder());
-    final ClaimTable<Seniority> grantedLongClaims = new ClaimTable<>(Comparator.naturalOrder());
+    final ClaimTable<Seniority> allClaims = newTable();
+    final ClaimTable<Seniority> frontClaims = newTable();
+    final ClaimTable<Seniority> grantedClaims = newTable();
+    final ClaimTable<Seniority> grantedLongClaims = newTable();
     final Set<Ticket> atFront = new LinkedHashSet<>();
 
     final SearchRations rations;
 
-    private final Function<TxId, Ticket> tickets;
-
-    Queues(Function<TxId, Ticket> tickets, SearchRations rations) {
+    Queues(SearchRations rations) {
         this.rations = rations;
-        this.tickets = tickets;
+    }
+
+    private static ClaimTable<Seniority> newTable() {
+        return new ClaimTable<>(Seniority::rank, Comparator.<Seniority>naturalOrder());
     }
 
     void join(Ticket ticket) {
@@ -74,7 +74,7 @@ final class Queues {
     }
 
     Ticket ticketOf(ClaimTable.Held<Seniority> held) {
-        return tickets.apply(held.holder().id());
+        return Objects.requireNonNull(held.holder().ticket());
     }
 
     private void takePlace(Ticket ticket) {

@@ -19,7 +19,7 @@ final class Threats {
     @Nullable
     Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
         ClaimTable<Seniority> rivals = own != null && own.hasBeenGranted() ? queues.grantedClaims : queues.allClaims;
-        var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id());
+        var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id(), null);
         Obstacle spoiled = null;
         boolean doomed = false;
         SearchRations.Search search = searchFor(attempt);

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class ClaimTableTest {
     private final Random random = new Random(1);
-    private final ClaimTable<Integer> table = new ClaimTable<>(Comparator.<Integer>naturalOrder());
+    private final ClaimTable<Integer> table =
+            new ClaimTable<>(holder -> holder / 3, Comparator.<Integer>naturalOrder());
 
     @Test
     void findsTheSameHoldersAsASearchThroughAllClaims() {
