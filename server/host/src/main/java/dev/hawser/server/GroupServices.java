@@ -90,6 +90,11 @@ record GroupServices(
         }
 
         @Override
+        public boolean awaitsHistory() {
+            return store.awaitsHistory();
+        }
+
+        @Override
         public void holdBack(boolean isHeldBack) {
             store.holdBack(isHeldBack);
         }

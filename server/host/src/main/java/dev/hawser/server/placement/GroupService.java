@@ -37,6 +37,11 @@ public interface GroupService {
         return List.of();
     }
 
+    /** Tells whether a store has yet to fetch history from the others. */
+    default boolean awaitsHistory() {
+        return false;
+    }
+
     void close();
 
     /** Makes the service of a group, on the loop that it will use. */

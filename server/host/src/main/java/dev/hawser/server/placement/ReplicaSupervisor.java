@@ -234,7 +234,7 @@ final class ReplicaSupervisor {
             rounds.proveLead(replica, () -> stopAsRival(term));
         } else if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
-        } else if (mustSettle(entry)) {
+        } else if (mustSettle(entry) && !needsFormerHolders(entry)) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
             rounds.proveLead(replica, () -> settle(entry, status.term()));
         }
@@ -247,6 +247,11 @@ final class ReplicaSupervisor {
     private boolean lacksFloorOf(Directory directory) {
         return group != Directory.GROUP
                 && !replica.hasApplied(directory.layout().group(group).floor());
+    }
+
+    /** Once the move has ended they may be removed, and a removed server is not listened to. */
+    private boolean needsFormerHolders(GroupEntry entry) {
+        return entry.led() && service.awaitsHistory();
     }
 
     private void stopAsRival(int term) {

@@ -153,6 +153,11 @@ public final class StoreGroup {
         return leader == null || isHeldBack ? List.of() : leader.pursueMerge(directory);
     }
 
+    /** See {@link ReplicaHistory#awaitsOthers}. */
+    public boolean awaitsHistory() {
+        return history.awaitsOthers();
+    }
+
     public GroupReport report() {
         long now = context.clock().now();
         List<GroupReport.InDoubt> inDoubt = state.undecided().all().stream()

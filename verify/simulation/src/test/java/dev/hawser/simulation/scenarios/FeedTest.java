@@ -65,11 +65,11 @@ class FeedTest {
     @Test
     void aSoleReplicaTakesItsHistoryAlongBeforeItsServerMayGo() {
         story = new Scenario(1, 1, 1);
-        write(story.connect(), 30, 5_000);
+        write(story.connect(), 30, 100_000);
         var operator = new Operator(story);
         story.cluster.addServer(true, false).start();
         story.passMillis(8_000);
-        operator.order("drain", Order.forServer(1));
+        operator.order("remove", Order.forServer(1));
         for (int seconds = 0; seconds < 60 && !operator.status().settled(); seconds++) {
             story.passMillis(1_000);
         }

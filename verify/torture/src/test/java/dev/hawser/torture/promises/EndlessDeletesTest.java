@@ -38,6 +38,7 @@ class EndlessDeletesTest {
     @RegisterExtension
     static final Rig RIG = new Rig(ClusterPlan.servers(1)
             .groups(1)
+            .setting("history.size", "32m")
             .setting("retention.deletes-seconds", "1")
             .setting("retention.outcomes-seconds", "5")
             .setting("retention.unheard-outcomes-seconds", "5"));

@@ -99,6 +99,8 @@ public final class HistoryService {
 
     private final AtomicReference<String> whyDropped = new AtomicReference<>("");
     private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
+    private volatile long awaitedUntilMicros = Long.MIN_VALUE;
+    private volatile boolean isBackfilling;
     private volatile HistoryReport report = HistoryReport.NONE;
 
     /** Reads the disk, which blocks. */
@@ -197,6 +199,12 @@ public final class HistoryService {
                         historyOf(retiredGroup).endAt(Recorder.lastSequenceOf(index), last);
                     });
                 }
+            }
+
+            @Override
+            public boolean awaitsOthers() {
+                awaitedUntilMicros = loop.nowMicros() + silence.patienceMicros();
+                return report.shortage() == null && (unexamined.containsKey(group) || isBackfilling);
             }
 
             @Override
@@ -341,11 +349,12 @@ public final class HistoryService {
         attempt(retention::tick);
         attempt(this::scrub);
         // A replica that is still fetching its checkpoint needs the network more.
-        if (unexamined.isEmpty()) {
+        if (unexamined.isEmpty() || loop.nowMicros() < awaitedUntilMicros) {
             backfill.tick();
         }
         answerWaiting();
-        boolean fetching = backfill.isBusy() || examined.size() < unexamined.size();
+        isBackfilling = backfill.isBusy();
+        boolean fetching = isBackfilling || examined.size() < unexamined.size();
         if (++ticks % REPORT_TICKS == 0 || fetching != report.fetching()) {
             String shortage =
                     retention.isLimitedByDisk() ? "its disk is nearly full" : ticks < troubleUntilTick ? trouble : null;

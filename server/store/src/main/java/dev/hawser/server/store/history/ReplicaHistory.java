@@ -15,6 +15,9 @@ public interface ReplicaHistory {
     /** Has this server keep the history of a group that has been merged into this one, and ended at that index and time. */
     void takeOver(int retiredGroup, long index, long last);
 
+    /** Tells whether other stores may still have some history that this one lacks, and hurries the fetching of that. */
+    boolean awaitsOthers();
+
     void close();
 
     /** Returns a checkpoint that replaces the log only once the history has what is in that. */
