@@ -37,7 +37,9 @@ test('the map and the schedule move by themselves, and the cluster panel fills i
 
   await expect.poll(() => ada.boxesIn('port/yard')).not.toEqual(yard);
   await expect.poll(() => ada.page.locator('.crane ol').first().innerText()).not.toBe(schedule);
-  await expect.poll(() => ada.page.locator('.servers [data-health=ready]:has(em)').count()).toBe(3);
+  await expect.poll(() => ada.page.locator('.servers [data-health=ready]').count()).toBe(3);
+  const led = ada.page.locator('.servers [data-health=ready] em');
+  for (const hasText of [/^dir$/, /^1$/]) await expect.poll(() => led.filter({ hasText }).count()).toBe(1);
   await expect
     .poll(() => ada.page.locator('.trend b').allInnerTexts())
     .toEqual(Array(2).fill(expect.stringMatching(/^[1-9]/)));
