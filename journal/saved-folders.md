@@ -7,7 +7,7 @@ it fingerprints bytes, but a log holds *attempts*, so a change to a rule of vali
 
 ## What is saved
 
-`cli/src/test/saved/save` compiles the generator against any distribution, and runs that build's real servers. Each set has three data groups, every kind of collection and write, guards that failed, ids of the library and of the application,
+`cli/src/test/saved/save` compiles the generator against a distribution of the same commit, and runs that build's real servers. Each set of formats 5 and 6 has three data groups, every kind of collection and write, guards that failed, ids of the library and of the application,
 adopted, fenced and unused ids, and shares that were moved, deleted and made again. All that is done once before the checkpoints and once after. Then all servers get SIGKILL under load.
 
 | Set of 0.3.0 | What is special | Prepared attempts in groups 1, 2, 3 | Unknowns that had committed, and had not | KB |
@@ -21,6 +21,18 @@ adopted, fenced and unused ids, and shares that were moved, deleted and made aga
 The prepared attempts were counted once, by a print in the first leader after the start. Backups are saved from 0.2.0 (format 1), 022522e1 and 0.3.0 (both format 2). Before, only one of format 1 was, with two objects.
 
 Not in the sets: wide fences and denials for a full heap, replicas that are moving, and the commands that only a force *with* a loss logged.
+
+## Format 7
+
+The sets of 0.4.0 take 3.7 MB. `secured` has had one data group from its start. `merged` has the merge of three groups in its logs, and `long-merged` has checkpoints from after it.
+The generator no longer makes `forced`: it needs the change feed, and no build with that has the order.
+
+Every set has a consumer that has acknowledged a quarter of what it read. After the start, after another kill and after a merge, it must get the rest: the same commits at the same positions,
+then every later transfer that committed, once, with values before and after that form an unbroken chain. The test sets `history.seconds` to its maximum, so that the files' age cannot end their history.
+
+After a recovery, which starts a new history, it must be told of the gap, and be able to accept it.
+
+Not in the sets: a merge that is under way.
 
 ## Choices
 

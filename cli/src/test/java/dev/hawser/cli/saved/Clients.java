@@ -45,6 +45,14 @@ record Clients(LocalCluster cluster) {
         }
     }
 
+    /** Returns once only the directory and one data group are left. */
+    void merge() throws InterruptedException {
+        try (Hawser operator = operator()) {
+            operator.admin("merge", "{}");
+        }
+        awaitStatus(status -> status.groups().size() == 2);
+    }
+
     void awaitAllWell() throws InterruptedException {
         awaitStatus(status -> status.settled() && status.problems().isEmpty());
     }

@@ -53,8 +53,10 @@ final class SaveFolders {
     private final List<String> unused = new ArrayList<>();
     private final List<String> inDoubt = new ArrayList<>();
     private int nextTransfer = 1;
+    private int groupCount;
 
-    private SaveFolders(LocalCluster cluster) {
+    private SaveFolders(LocalCluster cluster, int groupCount) {
+        this.groupCount = groupCount;
         this.cluster = cluster;
         clients = new Clients(cluster);
     }
@@ -63,14 +65,15 @@ final class SaveFolders {
     public static void main(String[] arguments) throws Exception {
         for (String set : List.of(arguments).subList(1, arguments.length)) {
             ClusterPlan plan = switch (set) {
-                case "single" -> ClusterPlan.servers(1);
+                case "single", "long-merged" -> ClusterPlan.servers(1);
                 case "secured" -> ClusterPlan.servers(3).gateways(1).secured();
                 case "in-doubt" -> ClusterPlan.servers(5).gateways(1);
-                case "moving", "forced" -> ClusterPlan.servers(3);
+                case "moving", "merged" -> ClusterPlan.servers(3);
                 default -> throw new IllegalArgumentException("There is no set called " + set);
             };
-            try (var cluster = LocalCluster.start(plan.groups(GROUPS).jvmOptions("-Xmx1g"))) {
-                var saver = new SaveFolders(cluster);
+            int groupCount = set.equals("secured") ? 1 : GROUPS;
+            try (var cluster = LocalCluster.start(plan.groups(groupCount).jvmOptions("-Xmx1g"))) {
+                var saver = new SaveFolders(cluster, groupCount);
                 saver.save(saver.live(set), Path.of(arguments[0], set + Expected.ARCHIVE));
             }
         }
@@ -80,20 +83,19 @@ final class SaveFolders {
     private Expected live(String set) throws Exception {
         clients.awaitAllWell();
         work("early");
-        if (set.equals("forced")) {
-            forceAllGroupsFrom(1);
+        boolean merged = set.endsWith("merged");
+        if (merged) {
+            merge();
         }
-        if (!set.equals("in-doubt") && !set.equals("moving")) {
+        if (!List.of("in-doubt", "moving", "merged").contains(set)) {
             checkpoint();
         }
         work("late");
-        if (set.equals("forced")) {
-            forceAllGroupsFrom(2);
-            work("forced");
-        }
         Map<String, Integer> shareIds = new TreeMap<>();
         Map<String, List<String>> contents;
+        Billing billing;
         try (Hawser planner = clients.planner()) {
+            billing = Billing.begin(planner);
             if (set.equals("moving")) {
                 for (int key = 0; key < MOVED_BALLASTS; key++) {
                     writeBallast(planner, planner.open(Transfer.YARDS.get(0)), key);
@@ -114,6 +116,7 @@ final class SaveFolders {
                 stores,
                 cluster.servers().size() - stores,
                 cluster.folder().security().isPresent(),
+                merged,
                 shareIds,
                 groups,
                 deleted,
@@ -122,7 +125,8 @@ final class SaveFolders {
                 calls,
                 fenced,
                 unused,
-                inDoubt);
+                inDoubt,
+                billing);
     }
 
     private void work(String name) throws Exception {
@@ -170,8 +174,10 @@ final class SaveFolders {
         try (Hawser planner = clients.planner();
                 Hawser operator = clients.operator()) {
             List<Share> yards = planner.open(Transfer.YARDS);
+            // Opening the feed makes the consumer, so that the checkpoints hold it.
+            Billing.feed(planner);
             List<Share> ballasts = new ArrayList<>();
-            for (int group = 1; group <= GROUPS; group++) {
+            for (int group = 1; group <= groupCount; group++) {
                 String name = "ballast/" + group;
                 ballasts.add(planner.create(name));
                 if (planner.locate(name).group() != group) {
@@ -179,7 +185,7 @@ final class SaveFolders {
                     clients.awaitAllWell();
                 }
             }
-            while (!IntStream.rangeClosed(0, GROUPS).allMatch(this::haveCheckpoints)) {
+            while (!IntStream.rangeClosed(0, groupCount).allMatch(this::haveCheckpoints)) {
                 for (Share share : ballasts) {
                     CompletableFuture<?> transfer = transfer(planner, yards);
                     writeBallast(planner, share, 0);
@@ -210,18 +216,11 @@ final class SaveFolders {
                 tx -> share.map("ballast", Integer.class, byte[].class).overwrite(tx, key, BALLAST));
     }
 
-    /** Only releases up to 0.3.0 have the order. The survivor is up to date, so no confirmed commit is lost. */
-    private void forceAllGroupsFrom(int survivor) throws Exception {
-        clients.awaitStatus(status -> status.groups().stream()
-                .allMatch(group -> group.replicas().stream().allMatch(replica -> replica.lag() == 0)));
-        cluster.servers().forEach(ServerProcess::kill);
-        cluster.servers().stream().filter(server -> server.id() != survivor).forEach(ServerProcess::wipe);
-        cluster.servers().forEach(ServerProcess::start);
-        clients.awaitStatus(status -> status.groups().stream()
-                .flatMap(group -> group.replicas().stream())
-                .allMatch(replica -> replica.role() == ClusterStatus.Role.REJOINING));
-        order("force-rejoin", Map.of());
+    private void merge() throws InterruptedException {
+        clients.merge();
         clients.awaitAllWell();
+        groupCount = 1;
+        groups.replaceAll((share, group) -> 1);
     }
 
     private void dieUnderLoad(String set, Hawser planner) throws Exception {
@@ -284,7 +283,10 @@ final class SaveFolders {
     }
 
     private void move(String share, Hawser planner) {
-        int target = 1 + planner.locate(share).group() % GROUPS;
+        if (groupCount == 1) {
+            return;
+        }
+        int target = 1 + planner.locate(share).group() % groupCount;
         order("move", Map.of("share", share, "group", target));
         groups.put(share, target);
     }

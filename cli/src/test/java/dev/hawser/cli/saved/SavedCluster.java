@@ -42,6 +42,8 @@ record SavedCluster(LocalCluster cluster, Expected expected) implements AutoClos
             var expected = Json.read(Files.readString(saved.getPath(Expected.FILE)), Expected.class);
             var plan = ClusterPlan.servers(expected.stores())
                     .gateways(expected.gateways())
+                    // The saved history must not expire as the files grow old.
+                    .setting("history.seconds", String.valueOf(Integer.MAX_VALUE))
                     .jvmOptions("-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
             var cluster = LocalCluster.create(folder, expected.secured() ? plan.secured() : plan);
             for (ServerProcess server : cluster.servers()) {

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AccessDeniedException;
+import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
+import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.cli.saved.Billing.Bill;
+import dev.hawser.cli.saved.Billing.Stock;
 import dev.hawser.cli.saved.Expected.Call;
 import dev.hawser.cli.saved.Expected.Told;
 import dev.hawser.launch.ServerProcess;
@@ -54,18 +58,18 @@ class SavedFoldersTest {
 
             saved.cluster().startAll();
             findEverything(clients, expected);
+            findHistory(clients, expected);
             commitMore(clients, expected);
 
             saved.cluster().servers().forEach(ServerProcess::kill);
             saved.cluster().startAll();
             findEverything(clients, expected);
+            findHistory(clients, expected);
 
-            try (Hawser operator = clients.operator()) {
-                operator.admin("merge", "{}");
-            }
-            clients.awaitStatus(status -> status.groups().size() == 2);
+            clients.merge();
             isMerged = true;
             findEverything(clients, expected);
+            findHistory(clients, expected);
         }
     }
 
@@ -95,8 +99,21 @@ class SavedFoldersTest {
             var clients = new Clients(saved.cluster());
             transfers.putAll(saved.expected().transfers());
             saved.cluster().startAll();
+            if (saved.expected().billing() != null) {
+                acceptTheGap(clients);
+            }
             findEverything(clients, saved.expected());
             commitMore(clients, saved.expected());
+        }
+    }
+
+    /** A recovery starts a new history, so the consumer must be told that it has missed commits. */
+    private static void acceptTheGap(Clients clients) {
+        try (Hawser planner = clients.planner()) {
+            Feed feed = Billing.feed(planner);
+            assertThatThrownBy(feed::next)
+                    .isInstanceOfSatisfying(NotRetainedException.class, gap -> feed.seek(gap.oldestPosition()));
+            feed.acknowledge(feed.next().position());
         }
     }
 
@@ -108,6 +125,9 @@ class SavedFoldersTest {
 
     private void findEverything(Clients clients, Expected expected) throws InterruptedException {
         clients.awaitAllWell();
+        if (expected.merged()) {
+            assertThat(clients.awaitStatus(status -> true).groups()).hasSize(2);
+        }
         try (Hawser planner = clients.planner()) {
             Map<String, Integer> shareIds = new TreeMap<>();
             planner.list("")
@@ -133,16 +153,51 @@ class SavedFoldersTest {
                             .toList());
             resolve(planner, List.copyOf(transfers.values()));
             assertThat(yards)
-                    .isEqualTo(Transfer.expectedAfter(transfers.entrySet().stream()
-                            .filter(each -> answered.get(each.getValue().id()) instanceof Resolution.Committed)
-                            .map(each -> Transfer.numbered(each.getKey()))
-                            .toList()));
+                    .isEqualTo(Transfer.expectedAfter(
+                            committed().stream().map(Transfer::numbered).toList()));
         }
         if (expected.secured()) {
             try (Hawser stranger = clients.as("stranger", "write:*").connect()) {
                 assertThatThrownBy(() -> stranger.resolve(
                                 TransactionId.parse(expected.unused().get(0))))
                         .isInstanceOf(AccessDeniedException.class);
+            }
+        }
+    }
+
+    private List<Integer> committed() {
+        return transfers.entrySet().stream()
+                .filter(each -> answered.get(each.getValue().id()) instanceof Resolution.Committed)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The consumer must get each committed transfer that it has not acknowledged, once, whole and in a serial order. */
+    private void findHistory(Clients clients, Expected expected) {
+        Billing billing = expected.billing();
+        if (billing == null) {
+            return;
+        }
+        List<Bill> bills;
+        try (Hawser planner = clients.planner()) {
+            bills = billing.resume(planner);
+        }
+        assertThat(bills).startsWith(billing.read().toArray(Bill[]::new));
+        assertThat(bills).map(Bill::number).containsExactlyInAnyOrderElementsOf(committed());
+        assertThat(bills).map(Bill::position).isSorted();
+        Map<String, Long> stocks = new HashMap<>();
+        for (Bill bill : bills) {
+            assertThat(answered.get(bill.id())).as(bill.toString()).isEqualTo(new Resolution.Committed(bill.time()));
+            Transfer transfer = Transfer.numbered(bill.number());
+            assertThat(bill.stocks())
+                    .map(stock -> Map.entry(stock.yard(), stock.after() - stock.before()))
+                    .containsExactlyInAnyOrder(
+                            Map.entry(Transfer.YARDS.get(transfer.from()), (long) -bill.number()),
+                            Map.entry(Transfer.YARDS.get(transfer.to()), (long) bill.number()));
+            for (Stock stock : bill.stocks()) {
+                String name = stock.yard() + "/" + stock.key();
+                assertThat(stock.before()).as(bill.toString()).isEqualTo(stocks.getOrDefault(name, 0L));
+                stocks.put(name, stock.after());
             }
         }
     }
