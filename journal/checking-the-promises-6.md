@@ -19,7 +19,7 @@ Most loads had 15 to 60 s of faults, which is time for only a few. All 132 runs 
 
 ## Changes to the checker
 
-[The patch](checking-the-promises-6.patch) applies with `patch -p1` in the folder of `check.py`, as it was before this check. `--groups` overrides a scenario's number of data groups, and `--release` names the distribution that `upgrade` starts from.
+[The seventh check's patch](checking-the-promises-7.patch) includes these changes, and applies with `patch -p1` in the folder of `check.py`, as it was before this check. `--groups` overrides a scenario's number of data groups, and `--release` names the distribution that `upgrade` starts from.
 
 - **Stricter.** A commit with an earlier time than one that had returned before it began now breaks row 10, even if no view showed it. Nothing may commit while the stores are cut in halves, after a cold start with a lost disk, or once a last backup has returned.
 - **As the promises now allow.** An id that the library made may resolve as expired after its call has ended in anything but an unknown. A cold start with a lost disk may need a recovery, which must then say that nothing is lost.
