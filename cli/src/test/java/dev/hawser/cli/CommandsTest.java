@@ -18,6 +18,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -159,6 +161,18 @@ class CommandsTest {
         assertThat(run("init", "--config", config, "--replicas", 1, "--groups", 32)
                         .out())
                 .contains("Created");
+    }
+
+    @Test
+    void aNewClusterHasOneGroupUnlessItHasManyStores() {
+        for (int stores : List.of(5, 6)) {
+            List<Object> init = new ArrayList<>(List.of("init", "--id", 1, "--data", folder.resolve("of-" + stores)));
+            for (int id = 2; id <= stores; id++) {
+                init.add("--seed=%d=127.0.0.1:%d".formatted(id, 7400 + id));
+            }
+
+            assertThat(run(init.toArray()).out()).contains(stores == 5 ? "with 1 groups" : "with 12 groups");
+        }
     }
 
     @Test

@@ -27,8 +27,9 @@ public final class InitCommand extends PrintingCommand {
     @Option(
             names = "--groups",
             paramLabel = "N",
-            description = "Data groups. One is fastest, until its leader has too much to do.")
-    private int groups = 1;
+            description =
+                    "Data groups. One is fastest, until its leader has too much to do. Without it: 1, but 12 for six stores or more.")
+    private @Nullable Integer groups;
 
     @Option(
             names = "--placement",
