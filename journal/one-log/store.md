@@ -1,7 +1,7 @@
 # A cheaper store
 
 Objects now lie in pages and are overwritten in place, the leader's tables are dropped whole, and most attempts are never decoded.
-**A commit costs the leader and each follower a little under half of what it did. On real servers the goals are missed:** under `moves --clients 4` the leader's thread takes 12 µs where 3 to 5 were wanted, and a follower's 3.3 for 2.
+**A commit costs the leader and each follower 40 to 60% of what it did. On real servers the goals are missed:** under `moves --clients 4` the leader's thread takes 12 µs where 3 to 5 were wanted, and a follower's 3.3 for 2.
 Checkpoints take 0.7, and the collector 0.3. No cluster has been shown to carry 250,000 moves a second.
 
 ## The problem
@@ -23,7 +23,7 @@ The tree's times, which validate ranges, catch up when a range needs them.
 **Unapplied writes** have one hash table for each batch, which is dropped whole. `RecentWrites` now also tells whether a key or an id can be in any of those tables.
 **The ledger** keeps an origin's verdicts as numbers in a sorted queue, and its highest ranges in an array. Trees take what would make those slow.
 
-**Plain attempts** (`PlainParts`, `Validator.isClear`) have up to 32 reads of keys, puts, patches and deletes. The leader validates one by its hashes, and copies its writes into the entries.
+**Plain attempts** (`PlainParts`, `Validator.isClear`) have up to 32 reads of keys, puts, patches, replaces and deletes. The leader validates one by its hashes, and copies its writes into the entries.
 This is only a sufficient condition for passing. Any doubt goes through the full rules, so no vote has changed, and old logs need no copy of them.
 
 ## What each step gains
@@ -38,6 +38,17 @@ The harness with `-Dmoves=true -DperMilli=250 -Dshares=400 -Dslots=750 -Dhubs=0`
 | And plain attempts | **5.4**; 3.7; 3.7 | 2.1; 1.9; 1.9 | 3.0, 0.9 | 78; 60; 72 |
 
 The third row also stopped counting an attempt's memory a second time, which was about 7% of the leader.
+
+On two million containers (`-Dshares=360`), with everything, and in the same way:
+
+| | Leader, µs | Follower, µs | Encoding a checkpoint, s | Restoring it, s | Live heap, MB |
+|---|---|---|---|---|---|
+| Moves, trees | 12.7; 11.7; 11.7 | 5.3; 4.9; 5.3 | 1.9; 1.6; 1.5 | 1.9; 1.9; 1.6 | 691 |
+| Moves, now | 7.0; 5.1; 3.7 | 3.4; 2.3; 2.0 | 0.9; 0.6; 0.6 | 2.2; 1.4; 1.7 | 746 |
+| `peak`'s mix, trees | 13.1; 11.2; 10.7 | 6.6; 4.5; 5.2 | 1.7; 1.3; 1.5 | 1.6; 1.5; 1.5 | 864 |
+| `peak`'s mix, now | 7.0; 8.5; 6.5 | 3.3; 4.0; 2.9 | 1.0; 0.9; 1.0 | **2.0; 2.3; 2.4** | 1,004 |
+
+In the last row a container that changes its share is written blindly, as the real workload does. The row before has the cheaper put. A real restart of that size was not timed.
 
 ## Real servers
 
@@ -56,6 +67,12 @@ The right side also has that hour's changes to lanes, replication and the spacin
 
 The leader's thread is still what limits that workload. Four clients collide, so a commit takes 1.7 runs, and **losers and turns take the old, dear way,** which the harness never does.
 Applying was about a quarter of the thread. Two causes that this profile showed were mended afterwards, and not measured again: one turn in a share had all its attempts decoded, and a commit after a logged denial moved the ledger's queue twice.
+
+**Full `peak` on 46 machines still collapsed,** at 37,000 commits a second, with 26 µs of the leader's thread for each. Applying was 23% of that, deciding 19%, and the rest was spread thinly. Two changes followed.
+
+- Hints are noted when pages are loaded and split, blind writes count as plain, and attempts that have waited are prefetched themselves. The harness has no backlog, and shows no gain: 6.5 µs for 6.6, in one run each.
+- A sole group spreads its queue over batches of 128 to 255 commands, with up to 16 in flight. A trial with a fixed cap of 96 took `moves` from 64,000 to 81,000 commits a second up to 89,000 to 95,000.
+  A fixed cap would limit the rate over slow links, so a batch takes a sixteenth of a longer queue. That form has not been measured.
 
 ## Wrong guesses
 
@@ -77,10 +94,10 @@ Applying was about a quarter of the thread. Two causes that this profile showed 
 
 ## What it costs
 
-- Filling a share by transactions takes about twice as long, as pages are built again while they grow: 430 to 540 ms for 265 to 290, for 540,000 objects.
+- Filling a share by transactions takes two to three times as long, as pages are built again while they grow: 430 to 540 ms for 265 to 290, for 540,000 objects, and 5.5 to 6.6 s for 2.2 to 2.8 for 4.5 million.
 - The live heap is larger, since keys no longer share prefixes: 101 MB for 93 with `moves`. The 80 bytes that an object counts for still cover it.
 - While a checkpoint is written, a write pins its page and not just its object. At full load that is soon all of the shares that have not yet been written out.
-- After a restart the hints are empty, and the first look at each page goes through the tree.
+- A share of over 100,000 objects loses its hints whenever it doubles, and the first look at each page then goes through the tree.
 - The servers and the core are about 1,900 lines longer.
 
 ## How it is checked
