@@ -40,7 +40,8 @@ The leader's packets (6,650 a second, 8% of the thread) are unchanged.
 
 ## Small batches need turns to pass the backlog
 
-Once a backlog is spread over small batches, an attempt that had a turn waits at its end. On 46 machines that took 367 ms, and the hot entries fell from 588 commits a second to 111.
-[leader.patch](leader.patch), which applies to 147702d3, has the small batches, and gives such attempts a batch of their own while there is a backlog. At first we let only hot keys pass, for fear that the queued readers of a holder's keys would lose and ask for turns. That cost is still unknown.
+Once a backlog is spread over small batches, an attempt that had a turn would wait at its end. On 46 machines that took 367 ms, and the hot entries fell from 588 commits a second to 111.
+Such attempts now get a batch of their own while there is a backlog. At first we let only hot keys pass, for fear that the queued readers of a holder's keys would lose and ask for turns. That cost is still unknown.
 
-The patch passes the store's and the simulation's tests, and 299 of 300 seeds. In seed 873289 a consumer loses history after a sole replica's server is removed. It is not applied, because it has not been timed. The next step is `peak` on many machines, with and without it.
+Only `BatcherTest` shows the new order, and it has not been timed. The next step is `peak` on many machines, with and without it.
+Of 300 seeds, 873289 failed, as it does without the change: a consumer loses history after a sole replica's server is removed.

@@ -24,6 +24,12 @@ public final class LoneServer implements Mesh, Roster {
 
     private Receiver opened = (from, message) -> {};
     private Mailbox.Kind openedKind = Mailbox.Kind.HUB;
+    private StoreSet storeSet = StoreSet.UNNAMED;
+
+    public LoneServer withSoleGroup() {
+        storeSet = StoreSet.first(List.of());
+        return this;
+    }
 
     public GroupContext contextOn(Loop loop) {
         var clock = new ClusterClock(loop::nowMicros);
@@ -78,7 +84,7 @@ public final class LoneServer implements Mesh, Roster {
 
     @Override
     public StoreSet storeSet() {
-        return StoreSet.UNNAMED;
+        return storeSet;
     }
 
     @Override

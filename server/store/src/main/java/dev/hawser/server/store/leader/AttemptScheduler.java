@@ -281,7 +281,7 @@ final class AttemptScheduler {
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.orderAfter(request.after, command);
-        Haste haste = request.hasTurn() ? Haste.NEXT : Haste.PACED;
+        Haste haste = request.hasTurn() ? Haste.PASS : Haste.PACED;
         request.admitted = turns.onAdmitted(command);
         batcher.log(command, request.isHot ? Haste.OVERTAKE : haste, request);
     }
