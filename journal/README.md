@@ -73,7 +73,19 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [one-log](one-log/README.md) | Why should one log carry a whole port, and what must change before it can? |
 | [one-log/effects](one-log/effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? |
 | [one-log/outcomes](one-log/outcomes.md) | When may an outcome be forgotten? |
-| [one-log/feeds](one-log/feeds.md) | How can followers feed the gateways, and keep the leader quiet? Not merged: it has a patch. |
+| [one-log/feeds](one-log/feeds.md) | How can followers feed the gateways, and keep the leader quiet? |
+| [one-log/lane](one-log/lane.md) | What does a gateway spend on an attempt? |
+| [one-log/store](one-log/store.md) | How are objects kept, so that a commit is cheap? |
+| [one-log/leader](one-log/leader.md) | What does a leader spend beside deciding and applying? |
+| [one-log/transport](one-log/transport.md) | What do a message, a batch and a thread hop cost? |
+| [one-log/thin-gateways](one-log/thin-gateways.md) | Where does a gateway's time go? |
+| [one-log/merging](one-log/merging.md) | How do groups become one while they serve? |
+| [one-log/many-machines](one-log/many-machines.md) | Does one group carry the port on many machines? |
+| [twelve-groups](twelve-groups.md) | How fast were twelve groups there? |
+| [useless-turns](useless-turns.md) | Why were four clients slower than one? |
+| [one-group-handoff](one-group-handoff.md) | What does a handoff take with one group? |
+| [history](history.md) | How is every commit kept and fed to consumers? |
+| [checking-the-promises-7](checking-the-promises-7.md) | Do the promises hold with one log? |
 | [one-log/client](one-log/client.md) | Where does the Java client spend its time on a move? |
 | [groups](groups.md) | One group, or several? |
 | [placement](placement.md) | Should neighbouring shares be in one group? |

@@ -7,3 +7,52 @@ One machine cannot hold the full port, and its loopback hides what a packet cost
 1. Does one group carry all 60,000 commits a second with TLS, where it collapsed at 28,000?
 2. How many cores do the servers take, and how many packets does the leader send?
 3. How do the handoff and each class's p99 compare with the prototype's on the same machines, and which stage is the longest?
+
+## The answer
+
+**No: one group carries about 40,000 commits a second there, and its handoff takes 20 ms even at half the port.** The leader's thread is the limit. The gateways are not, at 0.37 cores each.
+
+All runs had TLS and no violation. They are in order, and each is a single short run. The second set is in [performance.md](../../docs/performance.md#many-machines). Together they cost 133 core-hours.
+The first set had other machines, and `e79b6adf` with three changes to the gateway:
+
+| | Commits a second | Handoff, ms | Floor, loaded / idle | Leader's thread | Servers' cores |
+|---|---|---|---|---|---|
+| Prototype | 60,060 | 5.5, and a p99 of 86 | | 28% | 4.0 |
+| One group | 36,760 | 140 | 4.8 / 4.7 | 96% | 11.5 |
+| Half the port | 30,176 | 71 | 6.0 / 4.2 | 95% | 10.4 |
+| The same with G1 and a young generation of 128 MB | 23,704 | 129 | 7.8 / 5.2 | 83% | 8.8 |
+
+A profiler was attached during the warm-up of those three. The two at half size had kept up with 29,000 a second until then, and never recovered. The full run had begun to refuse calls by then. The second set had no profiler.
+
+## Where the leader's time goes
+
+A commit took the leader's thread 26 µs, and a follower's 9. The store's harness had said 5.5 and 2.3, and `moves` on a large machine 11 for the leader.
+
+| Part | % of the thread |
+|---|---|
+| Applying | 23 |
+| Deciding | 19 |
+| Queues of turns | 12 |
+| Admission | 11 |
+| Answering | 10 |
+| TLS and sockets | 8 |
+| Decoding | 4 |
+
+The hottest methods are hash look-ups, prefetchers and copies, so the thread seems to wait for memory. No counter was read to confirm that. The prototype's leader is hardly slower on these machines than on a large one, and it allocates nothing.
+
+**A backlog makes each commit dearer.** In the collapse the leader cut about 30 batches a second, of 800 commits each. Each stage then meets objects that were made tens of milliseconds before. Thousands of hot calls also wait in the queues, and each repeats its request every 300 ms.
+
+## Wrong guesses
+
+- A quarter of `peak` on one machine had a worst p99 of 36 to 48 ms, and we made one group the default on that evidence. It says little of the whole port. `init` now makes twelve groups for six stores or more, until one group carries the port.
+- We thought that a small young generation would keep new objects in the cache. It was worse, with pauses of 5 to 7 ms, though the host also withheld more in that run.
+- Small batches moved the wait from the log to the queue before it. Turn holders waited there too, and `hotEntry` fell from 588 to 111 a second. They have been let past that queue since, which is not measured on many machines.
+- Three groups are no middle way. They pay for time rounds, and their leaders were still two thirds busy.
+
+## Next
+
+1. Repeat the collapse on one machine first: `delayed.sh 1.5 ./hawser bench peak --gateways 3 --scale 0.04 --rate 12.5 --writers 32` collapsed there in about half of its runs, at 30,000 a second.
+2. Split the leader's thread. No part is over a quarter, so tuning one will not give the factor of three that a short handoff needs. Its machine has idle cores for TLS and decoding, for applying, and for answering.
+3. Refuse load before it is decoded, so that a backlog costs the leader nothing, and stop repeating requests for turns over a link that is up.
+4. Take the hub's folding and copying off the lane that serves the shortcuts. They were two fifths of its time.
+5. Move the lead away from a store whose host withholds cores.
