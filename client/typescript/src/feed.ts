@@ -62,7 +62,7 @@ export const consumersIn = ({ cluster, time, consumers }: Incoming<'consumers'>)
 export class Feed implements AsyncIterable<FeedBatch> {
   readonly #requests: Requests;
   readonly #deadlineMs: number;
-  readonly #cluster: string;
+  readonly #connection: { readonly cluster: bigint };
   readonly #consumer: ConsumerEntry;
   readonly #presentAtOpening: string;
   #delivered: string;
@@ -73,14 +73,24 @@ export class Feed implements AsyncIterable<FeedBatch> {
   #isReading = false;
 
   /** @internal */
-  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>) {
+  constructor(
+    requests: Requests,
+    connection: { readonly cluster: bigint },
+    deadlineMs: number,
+    opened: Incoming<'consumers'>,
+  ) {
     this.#requests = requests;
     this.#deadlineMs = deadlineMs;
-    this.#cluster = nameOf(opened.cluster);
+    this.#connection = connection;
     this.#consumer = opened.consumers[0]!;
     this.#presentAtOpening = endOfTime(opened.time);
     this.#received = this.#consumer.position;
     this.#delivered = this.#received.commit;
+  }
+
+  /** It changes when the process moves over to a cluster that was recovered from its own. */
+  get #cluster(): string {
+    return nameOf(this.#connection.cluster);
   }
 
   /** The position after the last batch. */

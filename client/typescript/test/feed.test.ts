@@ -1,5 +1,9 @@
 import { expect, test } from 'vitest';
-import type { Feed, FeedCommit } from '../src/index.js';
+import type { Requests } from '../src/connection/requests.js';
+import { Feed } from '../src/feed.js';
+import type { FeedCommit } from '../src/index.js';
+import { endOfTime, LAST_PART } from '../src/wire/history.js';
+import type { Incoming } from '../src/wire/to-process.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -72,4 +76,16 @@ test('a commit that fills several pages comes whole', async () => {
   let commits: readonly FeedCommit[] = [];
   while (commits.length === 0) ({ commits } = await feed.next());
   expect(commits.map(({ changes }) => changes.length)).toEqual([30]);
+});
+
+test('a feed that moves over to a recovered cluster gives positions of that one', () => {
+  const connection = { cluster: 1n };
+  const opened = { cluster: 1n, time: 5, consumers: [{ position: { commit: endOfTime(5), part: LAST_PART } }] };
+  const feed = new Feed({} as Requests, connection, 1_000, opened as unknown as Incoming<'consumers'>);
+  const before = feed.position;
+
+  connection.cluster = 2n;
+
+  expect(feed.position).toBe(`0000000000000002-${endOfTime(5)}`);
+  expect(() => feed.seek(before)).toThrow('restored or recovered');
 });

@@ -60,7 +60,7 @@ public final class HawserClient implements Hawser {
         this.outcomeListeners = outcomeListeners;
         this.mayBlock = mayBlock;
         engine = new Engine(settings, loop, dialer);
-        feeds = new Feeds(loop, engine.questions::ask, this::await);
+        feeds = new Feeds(loop, engine.questions::ask, this::await, engine.connection::cluster);
         engine.inbox.post(engine.connection::start);
     }
 

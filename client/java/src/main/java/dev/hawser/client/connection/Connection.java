@@ -39,7 +39,7 @@ public final class Connection {
     private @Nullable Session session;
     private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
-    private long cluster;
+    private volatile long cluster;
     private volatile boolean hasOverloadToReport;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {

@@ -27,7 +27,6 @@ public final class FeedReader implements Feed {
     private static final long QUICK_MICROS = Micros.ofMillis(400);
 
     private final Feeds feeds;
-    private final Positions positions;
     private final ConsumerEntry consumer;
     private final HistoryPosition presentAtOpening;
     private HistoryPosition delivered;
@@ -39,9 +38,8 @@ public final class FeedReader implements Feed {
     private @Nullable CompletableFuture<ToProcess> asked;
     private volatile int pageBytes = LEAST_PAGE_BYTES;
 
-    FeedReader(Feeds feeds, Positions positions, ConsumerEntry consumer, long time) {
+    FeedReader(Feeds feeds, ConsumerEntry consumer, long time) {
         this.feeds = feeds;
-        this.positions = positions;
         this.consumer = consumer;
         presentAtOpening = HistoryPosition.after(time);
         delivered = consumer.position();
@@ -86,7 +84,7 @@ public final class FeedReader implements Feed {
     public FeedBatch take(ToProcess reply) {
         asked = null;
         if (reply instanceof ToProcess.NotRetained lost) {
-            String oldest = positions.format(HistoryPosition.after(lost.wholeAfter()));
+            String oldest = feeds.positions().format(HistoryPosition.after(lost.wholeAfter()));
             throw new NotRetainedException(
                     ("The consumer '%s' is %,d s behind the oldest history that the cluster retains, and would miss commits. Copy the shares"
                                     + " afresh, or accept the gap and go on after position %s.")
@@ -103,7 +101,7 @@ public final class FeedReader implements Feed {
                 finish(unfinished, commits);
             }
             if (unfinished == null) {
-                unfinished = new RecordedCommit(positions, record);
+                unfinished = new RecordedCommit(feeds.positions(), record);
             }
             unfinished.add(record, page.names());
         }
@@ -128,18 +126,18 @@ public final class FeedReader implements Feed {
     }
 
     public CompletableFuture<ToProcess.Consumers> acknowledgeAsync(String position) {
-        HistoryPosition parsed = positions.parse(position);
+        HistoryPosition parsed = feeds.positions().parse(position);
         return feeds.ask(number -> new ToGateway.KeepPosition(number, consumer.name(), consumer.serial(), parsed));
     }
 
     @Override
     public String position() {
-        return positions.format(delivered);
+        return feeds.positions().format(delivered);
     }
 
     @Override
     public void seek(String position) {
-        seek(positions.parse(position));
+        seek(feeds.positions().parse(position));
     }
 
     private void seek(HistoryPosition position) {

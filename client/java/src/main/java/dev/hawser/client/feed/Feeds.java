@@ -13,10 +13,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Opens, lists and removes consumers. Any thread may call it. */
-public record Feeds(Loop loop, Asker asker, Waiter waiter) {
+public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
 
@@ -37,7 +38,7 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter) {
         }
         return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW))
                 .thenApply(reply -> new FeedReader(
-                        this, new Positions(reply.cluster()), reply.consumers().get(0), reply.time()));
+                        this, reply.consumers().get(0), reply.time()));
     }
 
     public CompletableFuture<List<FeedConsumer>> list() {
@@ -65,6 +66,11 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter) {
                         .map(entry -> ask(number -> new ToGateway.RemoveConsumer(number, name, entry.serial()))
                                 .thenApply(done -> true))
                         .orElse(CompletableFuture.completedFuture(false)));
+    }
+
+    /** A process moves over to a cluster that was recovered from its own, so a feed cannot keep these. */
+    Positions positions() {
+        return new Positions(cluster.getAsLong());
     }
 
     CompletableFuture<ToProcess.Consumers> ask(IntFunction<ToGateway> message) {

@@ -180,12 +180,7 @@ class FeedTest {
         String position = open(client, "billing").position();
         write(client, 3, 10);
         client.process().kill();
-        List<SimulatedServer> servers = story.cluster.servers();
-        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
-        servers.forEach(recovery::seal);
-        recovery.install(Objects.requireNonNull(recovery.build()), servers);
-        story.cluster.servers().forEach(SimulatedServer::start);
-        story.cluster.awaitReady();
+        recover();
 
         SimulatedClient successor = story.connect();
         write(successor, 2, 10);
@@ -195,6 +190,38 @@ class FeedTest {
         feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
                 .oldestPosition());
         assertThat(next(feed).commits()).hasSize(2);
+    }
+
+    @Test
+    void aFeedThatLivesThroughARecoveryGivesPositionsOfTheNewCluster() {
+        SimulatedClient client = story.connect();
+        FeedReader feed = open(client, "billing");
+        recover();
+        story.passMillis(10_000);
+        feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
+                .oldestPosition());
+        write(client, 2, 10);
+        story.passMillis(500);
+        String stored = next(feed).commits().get(0).position();
+
+        FeedReader restarted = open(story.connect(), "billing");
+        restarted.seek(stored);
+        assertThat(next(restarted).commits()).hasSize(1);
+    }
+
+    @Test
+    void aDiskWithRoomForLessThanOneSegmentIsReported() {
+        restartWith(HistorySettings.DEFAULT);
+        write(story.connect(), 40, 50_000);
+        story.passMillis(1_500);
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.disk().setCapacity(store.disk().bytesIn("") + (127 << 20));
+        }
+        story.passMillis(3_000);
+
+        assertThat(story.cluster.status().problems())
+                .filteredOn(problem -> problem.contains("disk is nearly full"))
+                .hasSize(3);
     }
 
     @Test
@@ -221,6 +248,15 @@ class FeedTest {
                             client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, "key", value))))
                     .isInstanceOf(Outcome.Committed.class);
         }
+    }
+
+    private void recover() {
+        List<SimulatedServer> servers = story.cluster.servers();
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.forEach(recovery::seal);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
     }
 
     private void restartWith(HistorySettings settings) {

@@ -155,6 +155,34 @@ class RecoverTest {
     }
 
     @Test
+    void aTornCommitThatWasForgottenBeforeACheckpointIsAdmittedAndBothItsSharesAreClosed() {
+        var story = new Scenario(1, 2, 2);
+        SimulatedClient client = story.connect();
+        story.passMillis(1_100);
+        SimulatedServer second = story.leaderOf(story.shares.get(1));
+        SimulatedDisk snapshot = second.disk().copy();
+        story.await(client.hawser().runAsync(tx -> story.shares.forEach(
+                share -> client.share(share).counter("n").add(tx, 1))));
+        var filler = client.share(story.shares.get(0)).map("filler", String.class);
+        for (int i = 0; i < 60; i++) {
+            String value = i + "x".repeat(50_000);
+            story.await(client.hawser().runAsync(tx -> filler.put(tx, "key", value)));
+            story.passMillis(100);
+        }
+        client.process().kill();
+        second.swapDisk(snapshot);
+
+        Losses losses = recover(story, 1, 2).losses();
+
+        assertThat(losses.torn()).isEmpty();
+        assertThat(losses.groups())
+                .filteredOn(group -> group.reasons().contains(Losses.UNNAMED_TEARS))
+                .extracting(Losses.Group::number)
+                .containsExactly(2);
+        assertThat(losses.closed()).extracting(ShareEntry::name).containsExactlyInAnyOrderElementsOf(story.shares);
+    }
+
+    @Test
     void aRolledBackVolumeThatAWitnessHasOutlivedMakesNoMajority() {
         var story = new Scenario(3, 3, 1);
         SimulatedClient client = story.connect();

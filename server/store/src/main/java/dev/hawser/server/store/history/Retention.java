@@ -89,11 +89,16 @@ final class Retention {
 
     /** Tells whether anything older that was fetched now would soon have to go again. */
     boolean isNearlyFull() {
-        return bytes >= 0.9 * (double) Math.min(roomOnDisk, settings.maxBytes());
+        return nearlyFills(bytes);
     }
 
+    /** The segment that has just gone counts too, since in a small room it was most of the history. */
     boolean isLimitedByDisk() {
-        return roomOnDisk < settings.maxBytes() && isNearlyFull();
+        return roomOnDisk < settings.maxBytes() && nearlyFills(bytes + settings.segmentBytes());
+    }
+
+    private boolean nearlyFills(long size) {
+        return size >= 0.9 * (double) Math.min(roomOnDisk, settings.maxBytes());
     }
 
     HistoryReport report(List<ConsumerEntry> consumers, boolean fetching, @Nullable String shortage) {
