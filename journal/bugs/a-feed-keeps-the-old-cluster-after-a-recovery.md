@@ -2,6 +2,8 @@
 
 Reports: a trial on real processes. Harm: wrong answer. State: fixed.
 
+**Found by** a tester, in [trials on real processes](../trying-the-feed.md).
+
 **Seen.** A running consumer moved over to a cluster that was recovered without loss, was told of the gap, accepted it, and went on. Every position that it stored from then on named the old cluster, so at its next start `seek` refused it.
 
 **Cause.** A feed took the cluster's id once, when it was opened. Both clients did.

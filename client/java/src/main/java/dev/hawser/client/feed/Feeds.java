@@ -37,8 +37,7 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
             throw new HawserException("A consumer's name has at most 100 characters, and its pattern 200.");
         }
         return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW))
-                .thenApply(reply -> new FeedReader(
-                        this, reply.consumers().get(0), reply.time()));
+                .thenApply(reply -> new FeedReader(this, reply.consumers().get(0), reply.time()));
     }
 
     public CompletableFuture<List<FeedConsumer>> list() {

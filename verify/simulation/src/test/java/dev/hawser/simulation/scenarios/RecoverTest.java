@@ -161,8 +161,9 @@ class RecoverTest {
         story.passMillis(1_100);
         SimulatedServer second = story.leaderOf(story.shares.get(1));
         SimulatedDisk snapshot = second.disk().copy();
-        story.await(client.hawser().runAsync(tx -> story.shares.forEach(
-                share -> client.share(share).counter("n").add(tx, 1))));
+        story.await(client.hawser()
+                .runAsync(tx -> story.shares.forEach(
+                        share -> client.share(share).counter("n").add(tx, 1))));
         var filler = client.share(story.shares.get(0)).map("filler", String.class);
         for (int i = 0; i < 60; i++) {
             String value = i + "x".repeat(50_000);
