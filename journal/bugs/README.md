@@ -69,10 +69,12 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [Old copies that are put back under a stopped group start it without a warning](old-copies-start-a-stopped-group.md) | K25 | lost data | fixed |
 | [A group on old disks vouches for a share that a deletion then strikes](old-disks-vouch-for-a-share-that-is-being-deleted.md) | none | lost data | fixed |
 | [With one replica, a group that has just moved goes back to its old server's log](one-of-two-voters-loses-its-disk.md) | none | lost data | fixed |
+| [A burst of patches to a large object costs every consumer commits](patches-of-a-large-object-cost-the-feed-commits.md) | a trial on real processes | lost data | open |
 | [Plain Java calls destroy data in silence](plain-java-calls-destroy-data.md) | none | lost data | fixed |
 | [An old program's put erases a confirmed nested field](put-erases-a-nested-field.md) | K3 | lost data | fixed |
 | [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |
 | [Rebuilding an element of a nested list or set, or updating a nested field, drops unknown fields](rebuilt-element-loses-its-fields.md) | K26 | lost data | fixed |
+| [Removing a sole replica's server can lose history](removing-a-sole-replica-loses-history.md) | the simulation | lost data | partly fixed |
 | [A repeated delete deletes a new share of the same name](repeated-delete-hits-a-new-share.md) | K27 | lost data | fixed |
 | [After a rightful force, `status` advises giving up what the group has confirmed since](status-advises-giving-up-a-rightful-force.md) | none | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
@@ -81,6 +83,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
 | [A console that is cut off shows unavailable areas as empty](a-cut-off-console-shows-empty-areas.md) | none | wrong answer | fixed |
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
+| [A feed that lives through a recovery gives positions that are then refused](a-feed-keeps-the-old-cluster-after-a-recovery.md) | a trial on real processes | wrong answer | fixed |
 | [A restore that has finished is told to make a new cluster](a-finished-restore-is-told-to-make-a-new-cluster.md) | none | wrong answer | fixed |
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
@@ -244,6 +247,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | partly fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
+| [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |

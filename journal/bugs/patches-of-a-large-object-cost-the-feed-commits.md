@@ -16,3 +16,5 @@ All replicas apply the same batches, so they are likely to drop the same ones. T
 - Have the leader count the replaced bytes in a batch's size, and hold back such writers while the history's queue is long but moving. Commits would then wait for a slow history, though not for a full or hung disk.
 
 **Test.** The trial `edges` in [trying the feed](../trying-the-feed.md). The suite has none yet.
+
+**For users.** A burst of small updates to a huge object can make the stores skip a part of the history, that of other shares too. Consumers of the change feed then get an error, and miss those commits.
