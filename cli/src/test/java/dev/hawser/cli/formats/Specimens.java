@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedFilter;
@@ -112,6 +113,8 @@ final class Specimens {
                     Stream.generate(() -> random.nextInt(300))
                             .limit(random.nextInt(3))
                             .toList());
+        } else if (kind == Secret.class) {
+            return new Secret((long) make(long.class), (long) make(long.class));
         } else if (kind == Message.class) {
             return make(ToGroup.AskLatest.class);
         } else if (kind == IdRanges.class) {
