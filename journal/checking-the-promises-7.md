@@ -2,14 +2,14 @@
 
 Does 0.4.0 still keep the [65 promises](../docs/promises.md), now that followers feed gateways, pages are overwritten in place, the Java client's calls are rebuilt and groups can merge? [The first check](checking-the-promises.md) describes the method, and [verification](../docs/verification.md#each-of-the-65-promises) has the result for each row.
 
-Somebody who wrote none of the code made 107 runs, 74 of them with one data group. Every server and client was a process of its own. Three to five runs went at a time, on four to twelve saturated cores.
+Somebody who wrote none of the code made 159 runs, 110 of them with one data group. Every server and client was a process of its own. Three to five runs went at a time, on four to twelve saturated cores.
 Most loads had 30 to 90 s of faults, which is time for only a few.
 
-**No confirmed commit was lost, and no read was wrong.**
+**No confirmed commit was lost, and no read was wrong.** All 30 runs on the last commit, `abb730ab`, broke no row. [Four earlier ones](#the-other-runs) did.
 
 - `recovery-with-loss` with seeds 7008 and 7012, which failed [the sixth check](checking-the-promises-6.md), now names all torn commits (63 and 42), and closes all their shares. These runs are too short to show the [remaining limit](bugs/a-recovery-names-only-some-torn-commits.md).
-- 81 faults struck while a follower fed a gateway, with the shipped thresholds. Before each, the gateway's sockets showed more bytes from that follower than from the leader.
-- The scenario `merge` completed 21 merges.
+- 148 faults struck while a follower fed a gateway, with the shipped thresholds. Before each, the gateway's sockets showed more bytes from that follower than from the leader.
+- The scenario `merge` completed 29 merges.
 
 ## Changes to the checker
 
@@ -31,7 +31,7 @@ The doctor's 21 changes to a record of `calm` all broke rows, but one did not br
 
 ## Runs that broke no row
 
-These 104 runs recorded about 704,000 commits, beside 1,998,000 of ballast. Each is given with its seed, and with its first number of data groups in brackets.
+These 155 runs recorded about 1,167,000 commits, beside 3,450,000 of ballast. Each is given with its seed, and with its first number of data groups in brackets.
 
 | Commit | One group | Several groups |
 |---|---|---|
@@ -44,6 +44,9 @@ These 104 runs recorded about 704,000 commits, beside 1,998,000 of ballast. Each
 | `be1ca1a6` | `calm` 7101, `feeders` 7106, `power` 7102, `disks` 7102, `rollback` 7102, `processes` 7102, `late-create` 7102, `forgetting` 7102 | `merge` 7108 (4), `callers` 7102 (3), `merge` 7107 (4), `backup` 7102 (3), `real-time` 7101 (3) |
 | `80596d06` | `feeders` 8103, `hot` 7104, `leaders` 8002, `power` 7103, `leaders` 8003, `unsynced-leader` 7101, `unsynced-leader` 7102, `shared-ids` 7102, `damage` 7102 | `hot` 7105 (4), `leaders` 8004 (3), `power` 7104 (3), `merge` 7111 (4), `mild` 7103 (4) |
 | `147702d3` | `damage` 7103, `disks` 7103, `old-voters` 4, `five` 7102, `old-voters` 12 | `damage` 7104 (3) |
+| `784a1738` | `hot` 7106, `late-remove` 7101, `feeders` 8105 | `late-move` 7101 (2), `merge` 7109 (4) |
+| `b6d27db0` | `feeders` 8106, `feeders` 8107, `leaders` 8005, `power` 7105, `hot` 7107, `mild-feeders` 7104, `callers` 7103, `disks` 7104, `unsynced-leader` 7103, `network` 7103, `backup` 7103 | `mixed` 7102 (12), `merge` 7116 (12), `upgrade` 7103 (3), `recovery-with-loss` 7012 (4), `recovery-with-loss` 7008 (4) |
+| `abb730ab` | `feeders` 8108, `leaders` 8006, `feeders` 7107, `power` 7106, `hot` 7108, `callers` 7104, `upgrade` 7104, `disks` 7105, `backup` 7103, `shared-ids` 7103, `recovery` 7102, `forgetting` 7103, `rollback` 7104, `mild-feeders` 7103, `processes` 7103, `clocks` 7102, `damage` 7105, `large` 7103, `cold-start` 7102, `names` 7103, `unsynced-leader` 7104, `crowd` 7102 | `recovery-with-loss` 7008 (4), `mixed` 7104 (12), `merge` 7121 (12), `recovery-with-loss` 7012 (4), `merge` 7112 (4), `network` 7104 (12), `moved-rollback` 7104 (2), `growth` 7102 (1) |
 
 ## The other runs
 
@@ -52,6 +55,7 @@ These 104 runs recorded about 704,000 commits, beside 1,998,000 of ballast. Each
 | `883524f3` | `crowd` 7101 (1) | Row 53 | Beside four other runs, 400 writers made only 234 commits in 15 s. No writer committed twice, and no second was idle, but 166 had no turn. On four cores that other runs had mostly left, `5cef14e4` made 1,167, 2,901 and 1,226, and kept the row. So did 0.3.0 there, with 681, 626 and 493, but later and on a busier machine |
 | `ca4b39ed` | `outage-ids` 7101 (1) | Row 25 | The id of a call that had returned as refused resolved as expired. Row 25 allows that for an id which the library made, and so does the judge. The script's own demand is older than that rule, and was left as it is |
 | `147702d3` | `halves` 7102 (4) | Row 36 | The judge was wrong. An open of eight shares took 7 s, and one of them was given whole early. The judge took its next change, one right insert, for a second whole copy, and emptied its mirror. The two calls add up to the replay. Judged again, no row broke |
+| `784a1738` | `names` 7102 (3) | Row 36 | A watcher got no `before()` for two entries that came out of doubt, as [the guide](../docs/guide.md#watching) says. The judge allows that only for a late commit, and this one had the very next time after the view. The record shows the doubt, and the right values after it. The judge was left as it is |
 
 Seventeen more starts ended before any server ran, as the checker's new code did not compile.
 
@@ -68,6 +72,8 @@ The pages in [changed-tests](changed-tests) were compared with the diffs of the 
 | `DirectoryTest.aNewGroupTakesNoIdThatWasResolvedBeforeIt` | **Weaker.** An exact value became a range. Group 1's time can reach that range by itself, so the test may pass even if the fence is ignored |
 | `Turmoil` | It waits a second time for a lost disk to be given back, which is more help before progress is demanded. No demand on safety changed |
 | `DecidingAheadTest` | Its workload changed after a seed failed. The reason holds, as no sender gives two attempts one number, and it now has twice the runs |
+| `RecoverTest.aTornCommitThatItsPartnerHasForgotten...` | It left no test of the report's admission of unnamed tears. This review missed that. [Another](changed-tests/torn-commits.md) found it, and added one |
+| `EndlessDeletesTest` | After it failed, its cluster got a history of 32 MB. Its limits are unchanged, but no longer hold for the default history |
 | The tests of balancing | They went with the mechanism. Old logs' commands are still tested |
 
 `8d4bc0d6`, by which a leader counts its log before all of it is synced, was also read. A commit needs an admitted acknowledgement, and none is admitted beyond the leader's disk or a true majority. The way to a sole voter leads through two, where the bound is the leader's disk. No fault was found.
