@@ -8,5 +8,6 @@ module dev.hawser.kernel {
     exports dev.hawser.kernel.keys;
     exports dev.hawser.kernel.objects;
     exports dev.hawser.kernel.runtime;
+    exports dev.hawser.kernel.values;
     exports dev.hawser.kernel.wire;
 }

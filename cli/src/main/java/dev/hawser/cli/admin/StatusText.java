@@ -1,6 +1,6 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.client.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ReplicaState;

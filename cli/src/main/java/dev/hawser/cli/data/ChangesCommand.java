@@ -9,7 +9,7 @@ import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
-import dev.hawser.client.values.Json;
+import dev.hawser.kernel.values.Json;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

@@ -9,7 +9,7 @@ import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -2,14 +2,14 @@ package dev.hawser.client.collections;
 
 import dev.hawser.FeedChange;
 import dev.hawser.client.mapping.ObjectMapper;
-import dev.hawser.client.values.CollectionKey;
-import dev.hawser.client.values.CollectionKind;
-import dev.hawser.client.values.Json;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.ListOrder;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Json;
+import dev.hawser.kernel.values.Values;
 import org.jspecify.annotations.Nullable;
 
 /** One object before and after a commit of the history, read by the rules of its key alone. */

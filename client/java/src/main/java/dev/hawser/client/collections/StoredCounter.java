@@ -5,11 +5,11 @@ import dev.hawser.SharedCounter;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKind;
 import java.math.BigInteger;
 import java.util.List;
 

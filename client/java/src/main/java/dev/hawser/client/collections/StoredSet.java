@@ -6,9 +6,9 @@ import dev.hawser.SharedSet;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
-import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKind;
 import java.util.List;
 
 /** A set, as one object without fields for each element. */

@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

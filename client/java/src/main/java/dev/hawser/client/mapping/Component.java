@@ -1,11 +1,11 @@
 package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Stream;

@@ -1,10 +1,10 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Values;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Tag;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** The mapping of a type whose values are stored as fields: a record, or a sealed interface with a choice of records. */

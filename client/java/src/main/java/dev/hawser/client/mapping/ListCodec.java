@@ -1,9 +1,9 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.ReadOnly;
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.values.ReadOnly;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;

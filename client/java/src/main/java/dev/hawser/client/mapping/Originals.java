@@ -2,9 +2,9 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.values.CollectionKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

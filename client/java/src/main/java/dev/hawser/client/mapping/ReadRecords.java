@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Values;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashSet;

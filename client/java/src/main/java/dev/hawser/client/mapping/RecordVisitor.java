@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Tag;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.values.Tag;
 
 /** Is told of each record in what is stored, at any depth. */
 interface RecordVisitor {

@@ -1,10 +1,10 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;

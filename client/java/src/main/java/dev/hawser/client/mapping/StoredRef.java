@@ -6,8 +6,8 @@ import dev.hawser.Ref;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
-import dev.hawser.client.values.CollectionKey;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.values.CollectionKey;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 

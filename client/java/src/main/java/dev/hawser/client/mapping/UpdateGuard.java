@@ -2,14 +2,14 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.values.Tag;
-import dev.hawser.client.values.Values;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

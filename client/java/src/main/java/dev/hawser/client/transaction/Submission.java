@@ -2,7 +2,6 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.RefusalReason;
 import dev.hawser.client.raw.OtherForms;
-import dev.hawser.client.values.CollectionKey;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -17,6 +16,7 @@ import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.MappingException;
 import dev.hawser.Ref;
-import dev.hawser.client.values.Json;
-import dev.hawser.client.values.Tag;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Json;
+import dev.hawser.kernel.values.Tag;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.LocalDate;

@@ -2,8 +2,6 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.TransactionId;
 import dev.hawser.client.transaction.TransactionIds;
-import dev.hawser.client.values.CollectionKey;
-import dev.hawser.client.values.CollectionKind;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -12,6 +10,8 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.SignedBookmark;

@@ -1,4 +1,4 @@
-package dev.hawser.client.values;
+package dev.hawser.kernel.values;
 
 import java.util.ArrayList;
 import java.util.List;

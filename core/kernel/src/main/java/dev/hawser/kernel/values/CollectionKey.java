@@ -1,4 +1,4 @@
-package dev.hawser.client.values;
+package dev.hawser.kernel.values;
 
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;

@@ -3,6 +3,6 @@
  * Equal values always give equal bytes, because servers compare them for guards without understanding them.
  */
 @NullMarked
-package dev.hawser.client.values;
+package dev.hawser.kernel.values;
 
 import org.jspecify.annotations.NullMarked;
