@@ -15,6 +15,9 @@
  * A loss is unnoticed, as a rule. Beside those, NOTICED restarts may find a disk that is empty or known to be old, on any number of
  * servers. Such a replica is incomplete until it is readmitted. Witnesses are left out, as they only turn one kind of loss into the other.
  *
+ * PLANNED of the restarts leave a token with a keeper. An old disk may have the token, if it is the very disk that stopped. A replica that
+ * resumes with it votes at once. Every entry that is made after its start is taken to admit a later run, and so to replace the one that stopped.
+ *
  * The properties: no term has two leaders, and every later leader and every later commit has all committed entries.
  */
 
@@ -47,6 +50,9 @@
 #endif
 #ifndef NOTICED
 #define NOTICED 0
+#endif
+#ifndef PLANNED
+#define PLANNED 0
 #endif
 #ifndef DISCARDS
 #define DISCARDS 0      /* How often a server that has been removed may discard its replica. */
@@ -108,6 +114,21 @@ byte committedByMaker;  /* The entries that were committed by the leaders who ma
 
 byte directorysFloor;
 
+#if PLANNED
+/* A server's last planned stop: what its disk held, and who would honour its token. */
+typedef Stop {
+    byte term;
+    bool voted;
+    byte log;
+    byte madeThen;
+    byte keepers;
+    bool onDisk
+}
+Stop stops[SERVERS];
+byte planned;
+#define myStop stops[_pid]
+#endif
+
 /* Only the properties and the bounds use these. */
 byte chosen, chosenInTerm, termsLed;
 byte amnesiacs;
@@ -141,6 +162,11 @@ inline restart() {
     follow(me.term);
     me.rejoining = true;
     me.madeAtStart = made;
+#if PLANNED
+    myStop.onDisk = false;
+    for (i : 0 .. SERVERS - 1) { stops[i].keepers = stops[i].keepers & ~ONLY(_pid) }
+    i = 0;
+#endif
 #ifndef OLD_DIRECTORY
     me.floor = (directorysFloor > me.floor -> directorysFloor : me.floor);
 #endif
@@ -217,6 +243,12 @@ inline voteFor(candidate) {
 #else
 #define MAY_FAIL true
 #define MAY_STAND true
+#endif
+
+#ifdef KEEPER_IGNORES_ADMISSIONS
+#define IS_UNREPLACED_AT(keeper) true
+#else
+#define IS_UNREPLACED_AT(keeper) (servers[keeper].log <= myStop.madeThen)
 #endif
 
 #ifdef READMIT_ON_AN_OLD_ENTRY
@@ -376,6 +408,51 @@ end:
     }
 #endif
     :: d_step { MAY_FAIL && restarts < RESTARTS -> restarts++; restart() }
+#if PLANNED
+    :: atomic { /* Restart on purpose. */
+        restarts < RESTARTS && planned < PLANNED && !me.rejoining ->
+        select (other : 1 .. SERVERS - 1);
+        d_step {
+            restarts++; planned++;
+            restart();
+            myStop.term = me.term; myStop.voted = me.voted; myStop.log = me.log; myStop.madeThen = made; myStop.onDisk = true;
+#ifdef MANY_KEEPERS
+            myStop.keepers = (ONLY(SERVERS) - 1) & ~ONLY(_pid);
+#else
+            myStop.keepers = ONLY((_pid + other) % SERVERS);
+#endif
+            other = 0
+        }
+    }
+    :: d_step { /* Restart with a snapshot of the disk that stopped. */
+        restarts < RESTARTS && losses < LOSSES && MAY_LOSE && myStop.term > 0 ->
+        restarts++; losses++;
+        amnesiacs = amnesiacs | ONLY(_pid);
+        me.term = myStop.term; me.voted = myStop.voted; me.log = myStop.log; me.floor = 0;
+        restart();
+        myStop.onDisk = true
+    }
+    :: atomic { /* Resume. */
+        me.rejoining && myStop.onDisk && me.term == myStop.term && me.voted == myStop.voted && me.log == myStop.log ->
+        select (other : 0 .. SERVERS - 1);
+        d_step {
+            if
+            :: HAS(myStop.keepers, other) && IS_UNREPLACED_AT(other) ->
+                printf("%d resumes\n", _pid);
+#ifndef TOKEN_SERVES_TWICE
+                myStop.keepers = myStop.keepers & ~ONLY(other);
+#endif
+#if defined(MANY_KEEPERS) || defined(TOKEN_SERVES_TWICE)
+                myStop.madeThen = ENTRIES; /* No entry admits a run that has resumed. */
+#endif
+                me.rejoining = false;
+                me.madeAtStart = 0
+            :: else
+            fi;
+            other = 0
+        }
+    }
+#endif
     :: atomic { /* Restart with an old or empty disk. */
         MAY_FAIL && restarts < RESTARTS && losses < LOSSES && MAY_LOSE ->
         select (e : 0 .. me.log);

@@ -61,7 +61,7 @@ final class Shutdown {
 
     /** Any thread may call it. */
     CompletableFuture<Void> halt() {
-        control.loop().execute(this::closeAll);
+        control.loop().execute(() -> closeAll(false));
         return halted;
     }
 
@@ -86,17 +86,18 @@ final class Shutdown {
                         control.loop(),
                         control.paths().silence(),
                         control.paths().silence().patienceMicros())
-                .await(() -> replicas == null || !replicas.isHandingOver(), this::halt);
+                .await(() -> replicas == null || !replicas.isHandingOver(), () -> closeAll(true));
     }
 
-    private void closeAll() {
+    private void closeAll(boolean isPlanned) {
         if (halting) {
             return;
         }
         halting = true;
         begun = true;
         fallSilent.run();
-        CompletableFuture<Void> logs = replicas == null ? CompletableFuture.completedFuture(null) : replicas.close();
+        CompletableFuture<Void> logs =
+                replicas == null ? CompletableFuture.completedFuture(null) : replicas.close(isPlanned);
         if (history != null) {
             logs = logs.handle((done, failure) -> history).thenCompose(HistoryService::close);
         }

@@ -44,4 +44,7 @@ public interface ReplicaHost {
 
     /** Stops all replicas and closes the files. Any thread may call it. */
     CompletableFuture<Void> close();
+
+    /** Does the same, but first tells a peer of each replica, so that the next run on this disk can vote even if the other peers are down. */
+    CompletableFuture<Void> closeForRestart();
 }

@@ -36,6 +36,16 @@ class StormTest {
         runSeeds(seed -> new Storm(seed).focused().withTwins());
     }
 
+    @Test
+    void noConfirmedCommandIsLostAmidPlannedRestarts() {
+        runSeeds(seed -> new Storm(seed).focused().withPlannedRestarts());
+    }
+
+    @Test
+    void norIfAServerRunsBesideItsStandInToo() {
+        runSeeds(seed -> new Storm(seed).withTwins().withPlannedRestarts());
+    }
+
     private static void runSeeds(LongFunction<Storm> storms) {
         long first = Long.getLong("storm.first", 0);
         List<AssertionError> failures = LongStream.range(first, first + Long.getLong("storm.seeds", 400))

@@ -122,7 +122,7 @@ final class StatusDigest {
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
-                && Planner.next(directory.layout(), new Planner.Health(up, up, slow, misfits))
+                && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slow, misfits))
                         .isEmpty();
     }
 

@@ -262,14 +262,19 @@ public final class LocalReplicas {
     }
 
     /** Stops the replicas, and closes their files. */
-    public CompletableFuture<Void> close() {
-        CompletableFuture<Void> closed = stopAll();
+    public CompletableFuture<Void> close(boolean isPlanned) {
+        CompletableFuture<Void> closed =
+                closeServices().thenCompose(all -> isPlanned ? host.closeForRestart() : host.close());
         running.clear();
         return closed;
     }
 
     /** Does the same, but goes on reporting on them. */
     public CompletableFuture<Void> stopAll() {
+        return closeServices().thenCompose(all -> host.close());
+    }
+
+    private CompletableFuture<Void> closeServices() {
         stopping = true;
         List<CompletableFuture<Void>> closed = new ArrayList<>();
         for (LocalReplica replica : running.values()) {
@@ -280,8 +285,7 @@ public final class LocalReplicas {
             });
             closed.add(done);
         }
-        return CompletableFuture.allOf(closed.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(all -> host.close());
+        return CompletableFuture.allOf(closed.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Discarding cannot be undone, so it takes both a fresh directory and a replica that sees itself left out, or the survivor's word. */

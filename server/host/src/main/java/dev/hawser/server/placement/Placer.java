@@ -10,8 +10,10 @@ import dev.hawser.server.peers.Paths;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -31,6 +33,9 @@ public final class Placer {
 
     private static final int STEPS_REMEMBERED = 10;
 
+    /** A machine reboots in less time. Until its replicas have moved, its groups are one crash from an outage. */
+    private static final int LOST_AFTER_TICKS = 1_800;
+
     /** A step, and how long ago it began. */
     public record PastStep(long ageMicros, String description) {}
 
@@ -40,6 +45,7 @@ public final class Placer {
 
     private final Control control;
     private final Deque<Begun> begun = new ArrayDeque<>();
+    private final Map<Integer, Long> availableAtMicros = new TreeMap<>();
     private @Nullable Situation inOrder;
     private boolean submitting;
 
@@ -57,7 +63,17 @@ public final class Placer {
     /** Takes the next step. It is called whenever the directory has changed, and now and then. */
     void proceed(boolean isLeading) {
         Directory directory = control.copy().latest();
-        if (isLeading && directory != null && !submitting) {
+        if (directory == null) {
+            return;
+        }
+        for (ServerEntry server : directory.layout().servers()) {
+            if (control.paths().takesReplicas(server.id())
+                    || control.paths().hasWayRoundTo(server.id())
+                    || !availableAtMicros.containsKey(server.id())) {
+                availableAtMicros.put(server.id(), nowMicros());
+            }
+        }
+        if (isLeading && !submitting) {
             neededStep(directory.layout(), health(directory.layout())).ifPresent(step -> {
                 note(step);
                 submit(step.command());
@@ -94,8 +110,14 @@ public final class Placer {
         return new Planner.Health(
                 those(layout, paths::isSteady),
                 those(layout, paths::takesReplicas),
+                those(layout, this::isLost),
                 those(layout, control.slowLeaders()::isSlow),
                 new Rooms(layout, paths).misfits());
+    }
+
+    private boolean isLost(int store) {
+        return nowMicros() - availableAtMicros.getOrDefault(store, nowMicros())
+                >= control.paths().silence().microsOf(LOST_AFTER_TICKS);
     }
 
     private static Set<Integer> those(Layout layout, IntPredicate test) {

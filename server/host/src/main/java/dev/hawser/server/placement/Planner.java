@@ -17,8 +17,8 @@ import java.util.function.IntPredicate;
  * Chooses the next step towards a better layout. In order of weight: no replica stays on a server that is draining,
  * a group's replicas are in different zones, all servers have as many replicas, and all that are not slow lead as many groups.
  *
- * <p>A server that is merely down keeps its replicas: it is usually back long before they could be copied, and only an
- * operator knows when it won't be.
+ * <p>A store that is down keeps its replicas at first, since it is usually back before they could be copied. Once it counts as lost they move
+ * to other stores, as if it were draining. That is an ordinary move, which is safe even if the store returns.
  */
 public final class Planner {
     /** How many groups may be moving a replica at once. Each move copies a whole group. */
@@ -28,14 +28,21 @@ public final class Planner {
      * What the planning server thinks of the others.
      *
      * @param available the steady servers, and those that will be if they stay up
+     * @param lost the stores that have long been unable to hold replicas
      * @param slow the servers that should lead nothing
      * @param misfits the replicas for which some store has no room
      */
-    public record Health(Set<Integer> steady, Set<Integer> available, Set<Integer> slow, Set<Rooms.Misfit> misfits) {}
+    public record Health(
+            Set<Integer> steady,
+            Set<Integer> available,
+            Set<Integer> lost,
+            Set<Integer> slow,
+            Set<Rooms.Misfit> misfits) {}
 
     private final Layout layout;
     private final IntPredicate isSteady;
     private final IntPredicate isAvailable;
+    private final IntPredicate isLost;
     private final IntPredicate isSlow;
     private final Set<Rooms.Misfit> misfits;
     private final List<Integer> activeStores;
@@ -45,6 +52,7 @@ public final class Planner {
     private Planner(Layout layout, Health health) {
         isSteady = health.steady()::contains;
         isAvailable = health.available()::contains;
+        isLost = health.lost()::contains;
         isSlow = health.slow()::contains;
         misfits = health.misfits();
         this.layout = layout;
@@ -77,9 +85,9 @@ public final class Planner {
             return vacates || zoneGain > 0 || (zoneGain == 0 && countGap >= 2);
         }
 
-        Step step() {
+        Step step(boolean isLost) {
             String reason = vacates
-                    ? "server %d is to hold nothing".formatted(move.from())
+                    ? "server %d %s".formatted(move.from(), isLost ? "seems to be lost" : "is to hold nothing")
                     : zoneGain > 0 ? "it is in another zone" : "it has fewer";
             return new Step(
                     move,
@@ -99,7 +107,7 @@ public final class Planner {
         List<Option> options = new ArrayList<>();
         for (GroupEntry group : layout.groups()) {
             for (int from : group.wanted()) {
-                boolean vacates = !activeStores.contains(from);
+                boolean vacates = !activeStores.contains(from) || (isLost.test(from) && hasMajority(group));
                 // One replica at a time, unless the present move cannot end while this server is wanted.
                 boolean free = !group.isMoving() || (vacates && !isSteady.test(from));
                 if (group.led() && free && (vacates || isWhole(group))) {
@@ -107,7 +115,10 @@ public final class Planner {
                 }
             }
         }
-        return options.stream().filter(Option::gains).max(Option.WORTH).map(Option::step);
+        return options.stream()
+                .filter(Option::gains)
+                .max(Option.WORTH)
+                .map(option -> option.step(isLost.test(option.move().from())));
     }
 
     private void addOptions(GroupEntry group, int from, boolean vacates, List<Option> options) {
@@ -202,6 +213,12 @@ public final class Planner {
 
     private int leadersOn(int server) {
         return leaderCounts.getOrDefault(server, 0);
+    }
+
+    /** A group without one cannot move, and needs its lost stores back. */
+    private boolean hasMajority(GroupEntry group) {
+        return 2 * group.wanted().stream().filter(isSteady::test).count()
+                > group.wanted().size();
     }
 
     private boolean isWhole(GroupEntry group) {

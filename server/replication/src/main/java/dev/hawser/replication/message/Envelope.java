@@ -39,7 +39,11 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
         BALLAST,
         GOT_BALLAST,
         PASSED,
-        RELAYED
+        RELAYED,
+        STOPPED,
+        STOP_NOTED,
+        RESUME,
+        RESUMED
     }
 
     public boolean rejoining() {
@@ -115,6 +119,14 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
             out.writeEnum(Kind.GOT_BALLAST).writeLong(got.round()).writeVarint(got.piece());
         } else if (message instanceof Message.Passed passed) {
             out.writeEnum(Kind.PASSED).writeLong(passed.round());
+        } else if (message instanceof Message.Stopped stopped) {
+            out.writeEnum(Kind.STOPPED).writeLong(stopped.keepersIncarnation());
+        } else if (message instanceof Message.StopNoted noted) {
+            out.writeEnum(Kind.STOP_NOTED).writeLong(noted.stoppedIncarnation());
+        } else if (message instanceof Message.Resume resume) {
+            out.writeEnum(Kind.RESUME).writeLong(resume.stoppedIncarnation());
+        } else if (message instanceof Message.Resumed resumed) {
+            resumed.credential().write(out.writeEnum(Kind.RESUMED).writeLong(resumed.incarnation()));
         } else if (message instanceof Message.Relayed relayed) {
             out.writeEnum(Kind.RELAYED).writeVarint(relayed.sender()).writeBytes(relayed.envelope());
         } else {
@@ -157,6 +169,10 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
             case BALLAST -> new Message.Ballast(in.readLong(), in.readInt(), in.readBytes());
             case GOT_BALLAST -> new Message.GotBallast(in.readLong(), in.readInt());
             case PASSED -> new Message.Passed(in.readLong());
+            case STOPPED -> new Message.Stopped(in.readLong());
+            case STOP_NOTED -> new Message.StopNoted(in.readLong());
+            case RESUME -> new Message.Resume(in.readLong());
+            case RESUMED -> new Message.Resumed(in.readLong(), Credential.read(in));
             case RELAYED -> new Message.Relayed(in.readInt(), in.readBytes());
             case SPOILED -> new Message.Spoiled(Position.readIndex(in));
         };

@@ -86,6 +86,17 @@ public sealed interface Message {
     /** Answers a {@link Trial}, if the follower was quick enough. */
     record Passed(long round) implements Message {}
 
+    /** Tells one incarnation of a keeper that the sender has stopped on purpose, and promises nothing more. */
+    record Stopped(long keepersIncarnation) implements Message {}
+
+    record StopNoted(long stoppedIncarnation) implements Message {}
+
+    /** Asks a keeper for the credential of the incarnation whose token the sender has found on its disk. */
+    record Resume(long stoppedIncarnation) implements Message {}
+
+    /** Answers a {@link Resume}. A refusal has {@link Credential#REJOINING}. */
+    record Resumed(long incarnation, Credential credential) implements Message {}
+
     /** An encoded {@link Envelope} that comes by way of a third server. */
     record Relayed(int sender, byte[] envelope) implements Message {}
 

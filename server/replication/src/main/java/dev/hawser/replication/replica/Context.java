@@ -159,6 +159,13 @@ final class Context {
         }
     }
 
+    /** Takes over the credential of the run that stopped, unless this one has found that it lacks something. See {@link PlannedRestarts}. */
+    void resume(Credential stoppedRuns) {
+        if (isRejoining() && !startedOver && !log.isIncomplete()) {
+            credential = stoppedRuns;
+        }
+    }
+
     /** Has this replica's messages go round cut paths for a moment. See {@link Participant#needsWaysRound}. */
     void goRound() {
         roundUntilMicros = listenedMicros + settings.stuckMicros();

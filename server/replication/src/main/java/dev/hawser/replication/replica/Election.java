@@ -7,8 +7,11 @@ import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message;
 import dev.hawser.replication.message.Message.Ballot;
 import dev.hawser.replication.raft.Raft;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -53,6 +56,18 @@ final class Election {
     void heardFrom(int server, long incarnation) {
         incarnations.put(server, incarnation);
         heardAtMicros.put(server, context.listenedMicros());
+    }
+
+    /** Returns the other voter that was heard last, which as a rule is the leader. */
+    Optional<Integer> lastHeardVoter() {
+        return raft.members().voters().stream()
+                .filter(heardAtMicros::containsKey)
+                .max(Comparator.<Integer, Long>comparing(heardAtMicros::get)
+                        .thenComparing(voter -> voter == raft.leader()));
+    }
+
+    long incarnationOf(int heardServer) {
+        return Objects.requireNonNull(incarnations.get(heardServer));
     }
 
     List<Integer> silentVoters() {

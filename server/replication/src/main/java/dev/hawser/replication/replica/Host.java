@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,6 +40,7 @@ public final class Host implements ReplicaHost {
     private final Map<Integer, RaftReplica> running = new TreeMap<>();
     private final Map<Integer, Stored> stored = new TreeMap<>();
     private final List<Integer> groupsOnDisk = new ArrayList<>();
+    private final Map<Integer, RestartToken> tokens;
     private final boolean hasDamagedLog;
     private final boolean foundLoss;
     private @Nullable CompletableFuture<Void> closed;
@@ -56,6 +58,7 @@ public final class Host implements ReplicaHost {
         Map<Integer, Long> checkpointIndexes = CheckpointFolder.scan(disk);
         Recovery recovery = Recovery.read(disk, checkpointIndexes);
         foundLoss = recovery.foundLoss();
+        tokens = foundLoss ? new TreeMap<>() : RestartToken.readAll(disk, recovery.lastSequence());
         Set<Integer> groups = new TreeSet<>(recovery.states().keySet());
         groups.addAll(checkpointIndexes.keySet());
         for (int group : groups) {
@@ -167,6 +170,7 @@ public final class Host implements ReplicaHost {
                 context,
                 machine,
                 checkpoints.filesOf(group, found.checkpointIndex(), loop),
+                tokens.remove(group),
                 () -> onDiscarded(group, log.state()));
         if (closed != null) {
             replica.stop();
@@ -189,6 +193,27 @@ public final class Host implements ReplicaHost {
                     .thenRunAsync(() -> {}, background);
         }
         return closed;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> closeForRestart() {
+        List<CompletableFuture<Optional<RestartToken>>> stopped = running.values().stream()
+                .map(replica -> CompletableFuture.supplyAsync(replica::stopForRestart, replica.loop())
+                        .thenCompose(token -> token))
+                .toList();
+        return CompletableFuture.allOf(stopped.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> close())
+                .thenRunAsync(
+                        () -> save(stopped.stream()
+                                .flatMap(token -> token.join().stream())
+                                .toList()),
+                        background);
+    }
+
+    private void save(List<RestartToken> left) {
+        if (!left.isEmpty()) {
+            guarded.attempt(disk -> RestartToken.writeAll(disk, wal.syncedSequence(), left));
+        }
     }
 
     private synchronized void onDiscarded(int group, HardState state) {

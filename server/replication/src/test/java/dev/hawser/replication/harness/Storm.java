@@ -40,6 +40,7 @@ public final class Storm {
 
     private boolean loaded = true;
     private boolean hasTwins;
+    private boolean hasPlannedRestarts;
     private @Nullable Node twin;
 
     public Storm(long seed) {
@@ -74,12 +75,21 @@ public final class Storm {
         return this;
     }
 
+    /** Has a server stop on purpose after most faults. A later loss of its disk may bring back the one that it stopped with. */
+    public Storm withPlannedRestarts() {
+        hasPlannedRestarts = true;
+        return this;
+    }
+
     /** Returns a summary that differs if two runs did. */
     public String run() {
         cluster.nodes().forEach(Node::start);
         load();
         for (int i = 0; i < FAULTS; i++) {
             strike(cluster.nodes().get(random.nextInt(cluster.nodes().size())));
+            if (hasPlannedRestarts) {
+                restartOnPurpose();
+            }
             if (hasTwins) {
                 troubleWithTwin();
             }
@@ -161,6 +171,19 @@ public final class Storm {
         cluster.nodes().stream()
                 .filter(any -> !any.isUp() && random.nextInt(3) == 0)
                 .forEach(Node::restart);
+    }
+
+    private void restartOnPurpose() {
+        Node node = cluster.nodes().get(random.nextInt(cluster.nodes().size()));
+        if (node.isUp()) {
+            node.stopOnPurpose();
+            cluster.scheduler().runFor(random.nextLong(1L << (12 + random.nextInt(9))));
+            node.crash();
+            backups.put(node.id(), node.disk().copy());
+            if (random.nextInt(4) > 0) {
+                node.restart();
+            }
+        }
     }
 
     private void troubleWithTwin() {
