@@ -85,6 +85,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [useless-turns](useless-turns.md) | Why were four clients slower than one? |
 | [one-group-handoff](one-group-handoff.md) | What does a handoff take with one group? |
 | [history](history.md) | How is every commit kept and fed to consumers? |
+| [feed-without-skips](feed-without-skips.md) | What gives way when commits make more history than the disk or the heap can take? |
 | [trying-the-feed](trying-the-feed.md) | Can a stranger make the feed miss a commit? |
 | [checking-the-promises-7](checking-the-promises-7.md) | Do the promises hold with one log? |
 | [one-log/client](one-log/client.md) | Where does the Java client spend its time on a move? |

@@ -16,6 +16,7 @@ Billing needs every move. A watcher that paused for 15 s saw 1,783 of 4,602 comm
 | Who merges groups | The gateway, anew for each page | In the clients it would be written twice. A stream would need state to hand over |
 | Consumers | In group 1's log | In the directory each acknowledgement would be a version that all servers save |
 | Names of deleted shares | Logged when a share leaves a group | Tombstones in the directory would need a limit, and be saved with every version |
+| A history that falls behind | [The replica waits](feed-without-skips.md) | At first it dropped batches, but all replicas dropped the same |
 | A store's holes | Fetched from any store, by block numbers that all agree on | Sending history with a checkpoint would delay the replica's vote by gigabytes |
 | A pattern wider than the token | Refused | Leaving shares out would be a silent gap |
 

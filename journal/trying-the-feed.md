@@ -1,7 +1,7 @@
 # Trying the change feed on real processes
 
 Somebody who wrote none of it tried to make the feed lose a commit or give a wrong one. **No gap was silent, and no commit was repeated, torn, out of order or wrong.** Three bugs were found:
-[a burst of patches makes a gap](bugs/patches-of-a-large-object-cost-the-feed-commits.md), which is open, [positions after a recovery](bugs/a-feed-keeps-the-old-cluster-after-a-recovery.md), and [an unreported shortage](bugs/a-shortened-history-goes-unreported.md).
+[a burst of patches makes a gap](bugs/patches-of-a-large-object-cost-the-feed-commits.md), [positions after a recovery](bugs/a-feed-keeps-the-old-cluster-after-a-recovery.md), and [an unreported shortage](bugs/a-shortened-history-goes-unreported.md).
 
 ## Method
 

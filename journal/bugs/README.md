@@ -69,7 +69,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [Old copies that are put back under a stopped group start it without a warning](old-copies-start-a-stopped-group.md) | K25 | lost data | fixed |
 | [A group on old disks vouches for a share that a deletion then strikes](old-disks-vouch-for-a-share-that-is-being-deleted.md) | none | lost data | fixed |
 | [With one replica, a group that has just moved goes back to its old server's log](one-of-two-voters-loses-its-disk.md) | none | lost data | fixed |
-| [A burst of patches to a large object costs every consumer commits](patches-of-a-large-object-cost-the-feed-commits.md) | a trial on real processes | lost data | open |
+| [A burst of patches to a large object costs every consumer commits](patches-of-a-large-object-cost-the-feed-commits.md) | a trial on real processes | lost data | fixed |
 | [Plain Java calls destroy data in silence](plain-java-calls-destroy-data.md) | none | lost data | fixed |
 | [An old program's put erases a confirmed nested field](put-erases-a-nested-field.md) | K3 | lost data | fixed |
 | [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |

@@ -10,6 +10,11 @@ public interface StateMachine {
      */
     void apply(long index, byte[] command);
 
+    /** Tells whether it can take another command now. If not, the commands wait in the log, and it is soon asked again. */
+    default boolean mayApply() {
+        return true;
+    }
+
     /** Returns about how many bytes of its state it has dropped so far by commands that were far smaller. A checkpoint frees them on the disk. */
     default long droppedBytes() {
         return 0;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * log since the last checkpoint, so the log's limit is its own.
  */
 final class LogPlayer {
+    private static final long ASK_AGAIN_MICROS = 1_000;
 
     private final Context context;
     private final StateMachine machine;
@@ -100,17 +101,21 @@ final class LogPlayer {
             return;
         }
         long endMicros = context.loop.nowMicros() + context.settings.applySliceMicros();
+        boolean mayApply;
         do {
-            if (pausesForFollowers(committed.element())) {
+            mayApply = machine.mayApply();
+            if (!mayApply || pausesForFollowers(committed.element())) {
                 break;
             }
             apply(committed.remove());
         } while (!committed.isEmpty() && context.loop.nowMicros() < endMicros);
         if (!committed.isEmpty()) {
             slicePosted = true;
+            long pauseMicros = mayApply ? 1 : ASK_AGAIN_MICROS;
             // A timer, as a loop may run all posted tasks before it looks at its timers and connections.
             // It is set by a posted task, so that the messages which were posted before have left by then.
-            context.loop.execute(() -> context.loop.schedule(1, () -> context.step(() -> slicePosted = false)));
+            context.loop.execute(
+                    () -> context.loop.schedule(pauseMicros, () -> context.step(() -> slicePosted = false)));
         }
     }
 

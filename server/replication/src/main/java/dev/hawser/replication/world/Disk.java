@@ -8,8 +8,8 @@ import java.util.List;
 /**
  * A server's data folder: flat, named files.
  *
- * <p>The methods block, so they are called only while a server starts and on loops that exist to do disk work. A crash
- * may lose, or keep any part of, whatever was not synced.
+ * <p>The methods block, so they are called only while a server starts and on loops that exist to do disk work. The one exception is
+ * a batch whose history does not fit into the heap. A crash may lose, or keep any part of, whatever was not synced.
  */
 public interface Disk {
     /** Returns the names of all files, sorted. */

@@ -285,6 +285,11 @@ public final class StoreGroup {
         }
 
         @Override
+        public boolean mayApply() {
+            return history.mayBeginBatch();
+        }
+
+        @Override
         public long roomForLog() {
             return context.heap().roomForEachLog();
         }

@@ -147,7 +147,9 @@ public record Shape(
         return settings.withHistory(new HistorySettings(
                         usual.retentionMicros(),
                         usual.maxBytes(),
-                        Math.min(usual.segmentBytes(), replication.segmentBytes())))
+                        Math.min(usual.segmentBytes(), replication.segmentBytes()),
+                        // A drawn shape has so little room that replicas often wait, and batches spill.
+                        store.equals(StoreSettings.DEFAULT) ? usual.backlogBytes() : store.feedTailBytes()))
                 .withStore(store)
                 .withGateway(gateway)
                 .withReplication(replication);

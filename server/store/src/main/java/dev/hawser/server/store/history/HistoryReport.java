@@ -17,6 +17,8 @@ public record HistoryReport(
         boolean fetching,
         @Nullable String shortage,
         List<ConsumerLag> consumers) {
+    static final String DISK_NEARLY_FULL = "its disk is nearly full";
+
     public static final HistoryReport NONE = new HistoryReport(0, 0, false, null, List.of());
 
     /**

@@ -20,16 +20,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -39,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store's history of all its groups. The files belong to one loop that may block, and another carries the messages. No replica ever waits
- * for either: what the disk cannot take in time is dropped, and fetched from another store later.
+ * A store's history of all its groups. The files belong to one loop that may block, and another carries the messages. A replica waits only
+ * while its {@link Backlog} is long. What a full or failed disk cannot take is dropped, and fetched from another store later.
  *
  * <p>The files need no sync for a commit, because a restart replays the log since the last checkpoint, which makes the same blocks again.
  * So only a checkpoint waits for them. They outlive the replica, whose successor may not have fetched them yet.
@@ -53,12 +50,6 @@ public final class HistoryService {
     private static final int SCRUBBED_BYTES_PER_TICK = 32 << 10;
     private static final int TROUBLE_TICKS = 300;
     private static final int MAX_REQUESTS = 2 * ConsumerEntry.MAX_COUNT;
-    private static final int HELD_BYTES_PER_BLOCK = 400;
-
-    /** However small the heap, it takes a commit that replaces a few of the largest objects. */
-    private static final int LEAST_BATCH_BYTES = 8 << 20;
-
-    private record Batch(int group, List<Block> blocks, long countedBytes) {}
 
     private record Waiting(int server, ToHistory.Read read, long untilMicros) {}
 
@@ -73,9 +64,7 @@ public final class HistoryService {
     private final Courier courier;
     private final Silence silence;
     private final Catalog catalog;
-    private final long maxQueuedBytes;
-    private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
+    private final Backlog backlog;
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicInteger requests = new AtomicInteger();
 
@@ -95,7 +84,7 @@ public final class HistoryService {
     private boolean closed;
 
     /** If so, the log has likely failed too, and the restart that mends it will replay what is missing. Nobody is told that it is lost. */
-    private boolean hasFailedSinceSync;
+    private volatile boolean hasFailedSinceSync;
 
     private final AtomicReference<String> whyDropped = new AtomicReference<>("");
     private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
@@ -106,7 +95,7 @@ public final class HistoryService {
     /** Reads the disk, which blocks. */
     public HistoryService(
             HistorySettings settings,
-            long maxQueuedBytes,
+            long roomInHeap,
             Disk disk,
             Loop loop,
             Loop messages,
@@ -121,7 +110,7 @@ public final class HistoryService {
         this.catalog = catalog;
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
-        this.maxQueuedBytes = maxQueuedBytes;
+        backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, loop, silence, new Writer());
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         backfill = new Backfill(
                 groups.values(),
@@ -135,6 +124,8 @@ public final class HistoryService {
             Matcher parts = Segment.NAME.matcher(name);
             if (parts.matches()) {
                 attempt(() -> historyOf(Integer.parseInt(parts.group(1))).load(name));
+            } else if (name.startsWith(Spill.NAME_PREFIX)) {
+                attempt(() -> disk.delete(name));
             }
         }
     }
@@ -163,6 +154,7 @@ public final class HistoryService {
     public ReplicaHistory ofReplica(int group) {
         loop.execute(() -> historyOf(group).keepers++);
         Set<Integer> kept = new TreeSet<>(List.of(group));
+        Backlog.Intake intake = backlog.open(group);
         return new ReplicaHistory() {
             @Override
             public Recorder attach(Consumers ofState) {
@@ -174,10 +166,23 @@ public final class HistoryService {
                 }
                 var hasRecorded = new AtomicBoolean();
                 unexamined.put(group, hasRecorded);
-                return new Recorder(group, Math.max(LEAST_BATCH_BYTES, 2 * maxQueuedBytes), blocks -> {
-                    enqueue(group, blocks);
-                    hasRecorded.set(true);
+                return new Recorder(group, new Recorder.Sink() {
+                    @Override
+                    public void add(Block block) {
+                        intake.add(block);
+                    }
+
+                    @Override
+                    public void endBatch() {
+                        intake.endBatch();
+                        hasRecorded.set(true);
+                    }
                 });
+            }
+
+            @Override
+            public boolean mayBeginBatch() {
+                return intake.mayBeginBatch();
             }
 
             @Override
@@ -187,8 +192,7 @@ public final class HistoryService {
                     syncNow(group);
                     synced.set(true);
                 });
-                long deadlineMicros = loop.nowMicros() + silence.patienceMicros();
-                return () -> synced.get() || loop.nowMicros() > deadlineMicros;
+                return () -> synced.get() || backlog.isHung();
             }
 
             @Override
@@ -209,6 +213,7 @@ public final class HistoryService {
 
             @Override
             public void close() {
+                intake.close();
                 unexamined.remove(group);
                 if (group == 1) {
                     consumers = List::of;
@@ -221,51 +226,42 @@ public final class HistoryService {
         };
     }
 
-    /** A huge batch counts for less than it takes, or one commit would cost every replica the batches after it. */
-    private void enqueue(int group, List<Block> blocks) {
-        if (blocks.isEmpty() || queuedBytes.get() >= maxQueuedBytes) {
-            whyDropped.set(
-                    blocks.isEmpty() ? "one commit has replaced more than its heap can copy" : "its disk is too slow");
-            return;
+    private final class Writer implements Backlog.Writer {
+        @Override
+        public void onQueued(boolean isUrgent) {
+            if (isUrgent) {
+                loop.execute(backlog::drain);
+            }
+            if (!writeScheduled.getAndSet(true)) {
+                loop.schedule(silence.tickMicros() / WRITES_PER_TICK, () -> {
+                    writeScheduled.set(false);
+                    backlog.drain();
+                    answerWaiting();
+                });
+            }
         }
-        long bytes = 0;
-        for (Block block : blocks) {
-            bytes += HELD_BYTES_PER_BLOCK + block.records().length();
-        }
-        var batch = new Batch(group, blocks, Math.min(bytes, maxQueuedBytes / 2));
-        long bytesBefore = queuedBytes.getAndAdd(batch.countedBytes);
-        queue.add(batch);
-        // Waiting gathers small batches into one write, but must not be what fills a small heap's queue.
-        if (bytesBefore + batch.countedBytes >= maxQueuedBytes / 8) {
-            loop.execute(this::writeQueued);
-        }
-        if (!writeScheduled.getAndSet(true)) {
-            loop.schedule(silence.tickMicros() / WRITES_PER_TICK, () -> {
-                writeScheduled.set(false);
-                writeQueued();
-                answerWaiting();
-            });
-        }
-    }
 
-    private void writeQueued() {
-        Map<Integer, List<Block>> byGroup = new TreeMap<>();
-        long bytes = 0;
-        for (Batch batch = queue.poll(); batch != null; batch = queue.poll()) {
-            byGroup.computeIfAbsent(batch.group, unused -> new ArrayList<>()).addAll(batch.blocks);
-            bytes += batch.countedBytes;
-        }
-        byGroup.forEach((group, blocks) -> {
+        @Override
+        public void write(int group, List<Block> blocks) {
             if (!retention.isDiskFull()) {
                 attempt(() -> historyOf(group).add(blocks));
             }
             historyOf(group).noteApplied(blocks.get(blocks.size() - 1).summary());
-        });
-        queuedBytes.addAndGet(-bytes);
+        }
+
+        @Override
+        public void onDropped(String cause) {
+            whyDropped.set(cause);
+        }
+
+        @Override
+        public void onFailed(IOException failure) {
+            noteFailure(failure);
+        }
     }
 
     private void syncNow(int group) {
-        writeQueued();
+        backlog.drain();
         attempt(() -> {
             historyOf(group).sync();
             hasFailedSinceSync = false;
@@ -278,7 +274,7 @@ public final class HistoryService {
             loop.execute(() -> {
                 requests.decrementAndGet();
                 // Writing comes first, however many readers there are.
-                writeQueued();
+                backlog.drain();
                 attempt(() -> handle(server, message));
             });
         }
@@ -341,11 +337,12 @@ public final class HistoryService {
 
     private void tick() {
         if (!Objects.equals(whyDropped.get(), "")) {
-            noteTrouble(whyDropped.getAndSet(""));
+            trouble = whyDropped.getAndSet("");
+            troubleUntilTick = ticks + TROUBLE_TICKS;
         }
         Map<Integer, AtomicBoolean> examined = new TreeMap<>(unexamined);
         examined.values().removeIf(hasRecorded -> !hasRecorded.get());
-        writeQueued();
+        backlog.drain();
         attempt(retention::tick);
         attempt(this::scrub);
         // A replica that is still fetching its checkpoint needs the network more.
@@ -356,8 +353,9 @@ public final class HistoryService {
         isBackfilling = backfill.isBusy();
         boolean fetching = isBackfilling || examined.size() < unexamined.size();
         if (++ticks % REPORT_TICKS == 0 || fetching != report.fetching()) {
-            String shortage =
-                    retention.isLimitedByDisk() ? "its disk is nearly full" : ticks < troubleUntilTick ? trouble : null;
+            String shortage = retention.isLimitedByDisk()
+                    ? HistoryReport.DISK_NEARLY_FULL
+                    : ticks < troubleUntilTick ? trouble : null;
             if (shortage != null && report.shortage() == null) {
                 LOG.warn("This server keeps less history than it is set to, as {}", shortage);
             }
@@ -391,14 +389,13 @@ public final class HistoryService {
             hasFailedSinceSync |= damaged.isFailedSync;
             groups.values().forEach(history -> attempt(() -> history.salvage(damaged.segment)));
         } catch (IOException failure) {
-            hasFailedSinceSync = true;
-            noteTrouble("its disk has failed (" + failure.getMessage() + ")");
+            noteFailure(failure);
         }
     }
 
-    private void noteTrouble(String cause) {
-        trouble = cause;
-        troubleUntilTick = ticks + TROUBLE_TICKS;
+    private void noteFailure(IOException failure) {
+        hasFailedSinceSync = true;
+        whyDropped.set("its disk has failed (" + failure.getMessage() + ")");
     }
 
     private GroupHistory historyOf(int group) {

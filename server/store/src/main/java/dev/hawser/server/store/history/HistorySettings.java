@@ -8,13 +8,14 @@ import java.time.Duration;
  *
  * @param retentionMicros by both the time of day and the cluster time, which stands still while all servers are down
  * @param maxBytes for all its groups together. With 0 it keeps none
+ * @param backlogBytes the most that may wait in the heap to be written, if the heap has room for so much
  */
-public record HistorySettings(long retentionMicros, long maxBytes, int segmentBytes) {
+public record HistorySettings(long retentionMicros, long maxBytes, int segmentBytes, long backlogBytes) {
     public static final HistorySettings DEFAULT = new HistorySettings(Micros.of(Duration.ofDays(7)), 32L << 30);
 
     /** History goes a segment at a time, so that is a small part of it. */
     public HistorySettings(long retentionMicros, long maxBytes) {
-        this(retentionMicros, maxBytes, (int) Math.min(32 << 20, maxBytes / 64));
+        this(retentionMicros, maxBytes, (int) Math.min(32 << 20, maxBytes / 64), Long.MAX_VALUE);
     }
 
     long segmentMicros() {

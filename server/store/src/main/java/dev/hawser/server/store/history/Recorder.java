@@ -14,11 +14,9 @@ import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +31,25 @@ public final class Recorder implements ChangeQueue.Observer {
 
     private static final TxId NO_ID = new TxId(0, 0, 0);
 
-    private final @Nullable Consumer<List<Block>> destination;
+    /** Takes each block as soon as it is cut, since one batch can have more of them than the heap could hold. */
+    interface Sink {
+        void add(Block block);
+
+        void endBatch();
+    }
+
+    private final @Nullable Sink destination;
     private final int group;
-    private final long maxBatchBytes;
     private final ByteWriter out = new ByteWriter();
 
     /** The commits whose changes are still in the applier's queue. Their times rise. */
     private final ArrayDeque<Command.Committed> expected = new ArrayDeque<>();
 
-    private @Nullable Consumer<List<Block>> sink;
-    private List<Block> blocks = new ArrayList<>();
+    private @Nullable Sink sink;
     private NavigableMap<Integer, String> names = new TreeMap<>();
     private HistoryPosition lowest = HistoryPosition.END;
     private HistoryPosition highest = HistoryPosition.START;
-    private long batchBytes;
+    private int blocksInBatch;
     private long index;
     private long sequence;
     private long floor;
@@ -60,12 +63,10 @@ public final class Recorder implements ChangeQueue.Observer {
 
     /** Makes a recorder that notes nothing. */
     public Recorder() {
-        this(0, 0, null);
+        this(0, null);
     }
 
-    /** A batch that replaces more than the limit is handed on as no blocks at all, since a copy of that could exhaust the heap. */
-    Recorder(int group, long maxBatchBytes, @Nullable Consumer<List<Block>> destination) {
-        this.maxBatchBytes = maxBatchBytes;
+    Recorder(int group, @Nullable Sink destination) {
         this.group = group;
         this.destination = destination;
     }
@@ -80,7 +81,7 @@ public final class Recorder implements ChangeQueue.Observer {
         sequence = lastSequenceOf(previousIndex);
         floor = lastBefore;
         index = batchIndex;
-        batchBytes = 0;
+        blocksInBatch = 0;
         timeOfDayMicros = batchTimeOfDayMicros;
     }
 
@@ -139,9 +140,8 @@ public final class Recorder implements ChangeQueue.Observer {
         if (sink != null) {
             endRecord();
             cut(lastSequenceOf(index), settled, expectedGroups);
-            sink.accept(blocks);
+            sink.endBatch();
             expected.clear();
-            blocks = new ArrayList<>();
         }
     }
 
@@ -153,7 +153,7 @@ public final class Recorder implements ChangeQueue.Observer {
         }
         if (recordStart < 0) {
             if (out.size() >= BLOCK_BYTES) {
-                cut((index << PART_BITS) + blocks.size(), 0, 0);
+                cut((index << PART_BITS) + blocksInBatch++, 0, 0);
             }
             recordStart = out.size();
             lowest = lowest.min(position);
@@ -173,11 +173,7 @@ public final class Recorder implements ChangeQueue.Observer {
     private void cut(long through, long settled, int expectedGroups) {
         var summary =
                 new Summary(sequence, through, floor, settled, expectedGroups, timeOfDayMicros, lowest, highest, names);
-        batchBytes += out.size();
-        blocks.add(new Block(summary, Slice.of(out.takeArray())));
-        if (batchBytes > maxBatchBytes) {
-            blocks.clear();
-        }
+        Objects.requireNonNull(sink).add(new Block(summary, Slice.of(out.takeArray())));
         sequence = through;
         floor = summary.endTime();
         lowest = HistoryPosition.END;

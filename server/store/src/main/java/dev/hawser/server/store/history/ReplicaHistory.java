@@ -9,7 +9,10 @@ public interface ReplicaHistory {
     /** Takes the consumers of a new state, and returns the recorder for that state. */
     Recorder attach(Consumers ofState);
 
-    /** Starts to make all that has been recorded durable. The result tells any thread whether that has ended, or has taken too long. */
+    /** Tells whether the replica may apply another batch. If not, it must ask again soon. */
+    boolean mayBeginBatch();
+
+    /** Starts to make all that has been recorded durable. The result tells any thread whether that has ended, or the disk hangs. */
     BooleanSupplier sync();
 
     /** Has this server keep the history of a group that has been merged into this one, and ended at that index and time. */

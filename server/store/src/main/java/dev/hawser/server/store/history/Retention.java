@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Ends the oldest history when its time is up or its room is needed, and tells how near that each consumer is. */
 final class Retention {
     /** The history leaves half of what it could have to the log and the checkpoints, within these bounds, and yields as those grow. */
-    private static final long LEAST_FREE_BYTES = 128 << 20;
+    static final long LEAST_FREE_BYTES = 128 << 20;
 
     private static final long AMPLE_FREE_BYTES = 4L << 30;
 
