@@ -22,6 +22,7 @@
 Only the chosen two were built.
 
 A checkpoint used to wait at most 5 s for the history. A long backlog can outlast that, and a crash would then leave a hole. It now waits as long as the history moves.
+It also went ahead at once if the history's sync had failed, and so replaced the log that a restart would have replayed (seed 9400035). It now waits 5 s, in which a failed disk stops the log.
 A history that stands still for 30 s is given up until it moves again. That time is counted by those who wait, so a paused process does not blame its disk.
 
 ## Numbers

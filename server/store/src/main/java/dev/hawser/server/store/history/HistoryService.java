@@ -190,7 +190,12 @@ public final class HistoryService {
                 var synced = new AtomicBoolean();
                 loop.execute(() -> {
                     syncNow(group);
-                    synced.set(true);
+                    if (hasFailedSinceSync) {
+                        // The log is likely about to fail too, and must still be there for the replay after that.
+                        loop.schedule(silence.patienceMicros(), () -> synced.set(true));
+                    } else {
+                        synced.set(true);
+                    }
                 });
                 return () -> synced.get() || backlog.isHung();
             }
