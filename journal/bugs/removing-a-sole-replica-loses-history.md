@@ -1,11 +1,15 @@
 # Removing a sole replica's server can lose history
 
-Reports: the simulation. Harm: lost data. State: partly fixed.
+Reports: the simulation. Harm: lost data. State: fixed.
 
-**Found by** seeds 211, 8200119 and 873289.
+**Found by** seed 8200119. Seed 211 looked the same, but passed by shifted draws before anyone had traced it.
 
 **How it showed.** With one replica, a consumer got `NotRetainedException` after a server was removed.
 
-**Cause.** In seed 8200119 the server was cut off before its successor had fetched the history. A move now ends only after that. Seed 873289 still fails on 6845ce28, and its cause has not been traced.
+**Cause.** The server was cut off before its successor had fetched the history.
 
-**For users.** In a cluster with only one replica, removing a server can lose a part of the change feed. Consumers get an error.
+**Fix.** A move ends only after that fetch.
+
+**A wrong guess.** Seed 873289 also has one replica, a removal and this error, so we took it for the same bug. But the group that lost history there never moved: [a sync had failed](a-failed-sync-leaves-history-in-the-cache.md).
+
+**Test.** `FeedTest.aSoleReplicaTakesItsHistoryAlongBeforeItsServerMayGo`.

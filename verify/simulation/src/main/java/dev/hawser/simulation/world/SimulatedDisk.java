@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A folder of files that outlives processes. What was not synced survives a kill, but perhaps not a power cut. */
@@ -132,11 +133,18 @@ public final class SimulatedDisk {
 
     /** Damages all files whose names start so. */
     public void corruptAll(String prefix) {
-        names.forEach((name, content) -> {
-            if (name.startsWith(prefix)) {
-                content.corrupt(dice);
-            }
-        });
+        namedLike(prefix).forEach(content -> content.corrupt(dice));
+    }
+
+    /** Leaves all files whose names start so as a failed sync would. */
+    public void failSyncOfAll(String prefix) {
+        namedLike(prefix).forEach(Content::failSync);
+    }
+
+    private Stream<Content> namedLike(String prefix) {
+        return names.entrySet().stream()
+                .filter(file -> file.getKey().startsWith(prefix))
+                .map(Map.Entry::getValue);
     }
 
     /** Cuts one file short, and returns its name. */

@@ -63,6 +63,27 @@ class FeedTest {
     }
 
     @Test
+    void aSoleReplicaLosesNothingThatAFailedSyncLeftOnlyInTheCache() {
+        story = new Scenario(1, 1, 1);
+        SimulatedServer store = story.cluster.server(1);
+        SimulatedClient writer = story.connect();
+        write(writer, 3, 10);
+        story.passMillis(100);
+        store.kill();
+        store.disk().failSyncOfAll("history-");
+        store.start();
+        story.cluster.awaitReady();
+        write(writer, 150, 2_000);
+        story.passMillis(1_000);
+        store.cutPower();
+        store.start();
+        story.cluster.awaitReady();
+
+        assertThat(store.disk().bytesIn(".checkpoint")).isPositive();
+        assertThat(judge()).hasSize(153);
+    }
+
+    @Test
     void aSoleReplicaTakesItsHistoryAlongBeforeItsServerMayGo() {
         story = new Scenario(1, 1, 1);
         write(story.connect(), 30, 100_000);

@@ -163,12 +163,22 @@ final class Segment {
 
     /** A failed sync may have dropped what it was given, though that can still be read. It must count as missing, to be written again. */
     private void sync(Disk.File file) throws IOException {
+        if (!isNew) {
+            rewrite(file);
+        }
         try {
             file.sync();
             syncedBytes = bytes;
         } catch (IOException failure) {
             file.truncate(isNew ? syncedBytes : bytes);
             throw new DamagedException(this, true, failure);
+        }
+    }
+
+    /** What was found in a file may be only in the cache, where a failed sync has left it. No later sync saves that by itself. */
+    private void rewrite(Disk.File file) throws IOException {
+        for (int offset = syncedBytes; offset < bytes; offset += EXTENT_BYTES) {
+            file.write(offset, ByteBuffer.wrap(read(file, offset, Math.min(EXTENT_BYTES, bytes - offset))));
         }
     }
 
