@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ServerEntry;
@@ -29,9 +30,20 @@ public final class HistorySources {
 
     /** Returns the stores whose part it is to keep the group's history. */
     public static List<Integer> holdersOf(int group, Layout layout) {
-        return group <= layout.highestGroup()
-                ? layout.group(layout.isRetired(group) ? Merges.SURVIVOR : group)
-                        .holders()
-                : List.of();
+        return group <= layout.highestGroup() ? keeperOf(group, layout).holders() : List.of();
+    }
+
+    /** Returns the stores from which the group's only replica is moving away. No other has their history. */
+    public static List<Integer> givingUpSoleReplica(int group, @Nullable Layout layout) {
+        if (layout == null || layout.replicas() > 1) {
+            return List.of();
+        }
+        return holdersOf(group, layout).stream()
+                .filter(store -> !keeperOf(group, layout).wanted().contains(store))
+                .toList();
+    }
+
+    private static GroupEntry keeperOf(int group, Layout layout) {
+        return layout.group(layout.isRetired(group) ? Merges.SURVIVOR : group);
     }
 }

@@ -190,6 +190,9 @@ final class StatusDigest {
                 problems.add((groups.stream()
                                         .anyMatch(group -> group.entry.holders().contains(server.id()))
                                 ? "server %d is down, and its replicas have yet to be rebuilt"
+                                        + (directory.layout().replicas() == 1
+                                                ? ". Start it, as it has the only copy of their data or history"
+                                                : "")
                                 : "server %d is down, and has yet to leave the set of stores, which takes a leader in every group")
                         .formatted(server.id()));
             } else if (reply == null) {

@@ -91,12 +91,28 @@ class FeedTest {
         story.cluster.addServer(true, false).start();
         story.passMillis(8_000);
         operator.order("remove", Order.forServer(1));
-        for (int seconds = 0; seconds < 60 && !operator.status().settled(); seconds++) {
-            story.passMillis(1_000);
-        }
-        story.cluster.server(1).kill();
+        finishRemoval(operator);
 
         assertThat(judge()).hasSize(30);
+    }
+
+    @Test
+    void aRemovalWaitsForTheOnlyStoreThatHasTheHistory() {
+        Operator operator = killSoleStoreLateInItsRemoval();
+        story.cluster.server(1).start();
+        finishRemoval(operator);
+
+        assertThat(judge()).hasSize(30);
+    }
+
+    @Test
+    void aRemovalEndsOnceTheOnlyHistoryIsKnownToBeGone() {
+        Operator operator = killSoleStoreLateInItsRemoval();
+        story.cluster.server(1).swapDisk(new SimulatedDisk(new Dice(1)));
+        story.cluster.server(1).start();
+        finishRemoval(operator);
+
+        assertThat(operator.status().settled()).isTrue();
     }
 
     @Test
@@ -259,6 +275,31 @@ class FeedTest {
 
         assertThat(next(open(client, "billing")).commits()).isNotEmpty();
         assertThat(asked).isNotEmpty().doesNotContain(story.leaderOf("share0").id());
+    }
+
+    /** It has handed over its replica, but none of its history. */
+    private Operator killSoleStoreLateInItsRemoval() {
+        story = new Scenario(1, 1, 1);
+        write(story.connect(), 30, 100_000);
+        var operator = new Operator(story);
+        SimulatedServer successor = story.cluster.addServer(true, false);
+        successor.start();
+        story.passMillis(8_000);
+        Runnable heal = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Blocks);
+        operator.order("remove", Order.forServer(1));
+        story.passMillis(2_000);
+        assertThat(story.leaderOf("share0")).isEqualTo(successor);
+        story.cluster.server(1).kill();
+        heal.run();
+        story.passMillis(10_000);
+        return operator;
+    }
+
+    private void finishRemoval(Operator operator) {
+        for (int seconds = 0; seconds < 60 && !operator.status().settled(); seconds++) {
+            story.passMillis(1_000);
+        }
+        story.cluster.server(1).kill();
     }
 
     private void write(SimulatedClient client, int commits, int bytes) {

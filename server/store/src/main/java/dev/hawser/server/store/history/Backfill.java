@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 
@@ -33,6 +35,7 @@ final class Backfill {
     private final IntFunction<List<Integer>> sourcesOf;
     private final BiConsumer<Mailbox, ToHistory> send;
     private final ArrayDeque<Question> round = new ArrayDeque<>();
+    private final Set<Question> answered = new HashSet<>();
     private List<Question> lastRound = List.of();
     private long request;
     private long askedAtMicros;
@@ -65,7 +68,7 @@ final class Backfill {
             round.remove();
             ask();
         } else if (round.isEmpty()) {
-            List<Question> next = questions();
+            List<Question> next = questions(sourcesOf);
             boolean isRepeat = next.equals(lastRound);
             if (!isRepeat || ticks >= restTicks) {
                 restTicks = isRepeat ? Math.min(LONGEST_REST_TICKS, 2 * restTicks) : SHORTEST_REST_TICKS;
@@ -78,17 +81,27 @@ final class Backfill {
 
     /** Tells whether another store may have something that this one lacks. */
     boolean isBusy() {
-        return (!round.isEmpty() && restTicks == SHORTEST_REST_TICKS) || !lastRound.containsAll(questions());
+        return (!round.isEmpty() && restTicks == SHORTEST_REST_TICKS) || !lastRound.containsAll(questions(sourcesOf));
     }
 
-    private List<Question> questions() {
+    /** Returns the groups with a hole about which one of these stores, up or not, has yet to answer. */
+    List<Integer> groupsAwaiting(IntFunction<List<Integer>> storesOf) {
+        List<Question> questions = questions(storesOf);
+        answered.retainAll(questions);
+        return questions.stream()
+                .filter(question -> !answered.contains(question))
+                .map(question -> question.history.group)
+                .toList();
+    }
+
+    private List<Question> questions(IntFunction<List<Integer>> storesOf) {
         List<Question> questions = new ArrayList<>();
         for (GroupHistory history : groups) {
             for (GroupHistory.Hole hole : history.keepers > 0 ? history.holes() : List.<GroupHistory.Hole>of()) {
                 Segment oldest = history.oldest();
                 if (!retention.isNearlyFull()
                         || (oldest != null && oldest.summary().after() < hole.after())) {
-                    sourcesOf.apply(history.group).forEach(store -> questions.add(new Question(history, hole, store)));
+                    storesOf.apply(history.group).forEach(store -> questions.add(new Question(history, hole, store)));
                 }
             }
         }
@@ -104,6 +117,7 @@ final class Backfill {
         Question asked = round.remove();
         List<Block> blocks = Block.readAll(answer.blocks());
         asked.history.add(blocks);
+        answered.add(asked);
         if (blocks.isEmpty()) {
             ask();
             return;

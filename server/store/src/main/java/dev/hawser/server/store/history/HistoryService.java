@@ -17,6 +17,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,6 +91,7 @@ public final class HistoryService {
     private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
     private volatile boolean isBackfilling;
+    private volatile List<Integer> awaitingSoleSource = List.of();
     private volatile HistoryReport report = HistoryReport.NONE;
 
     /** Reads the disk, which blocks. */
@@ -213,7 +215,10 @@ public final class HistoryService {
             @Override
             public boolean awaitsOthers() {
                 awaitedUntilMicros = loop.nowMicros() + silence.patienceMicros();
-                return report.shortage() == null && (unexamined.containsKey(group) || isBackfilling);
+                return report.shortage() == null
+                        && (unexamined.containsKey(group)
+                                || isBackfilling
+                                || !Collections.disjoint(kept, awaitingSoleSource));
             }
 
             @Override
@@ -355,6 +360,8 @@ public final class HistoryService {
             backfill.tick();
         }
         answerWaiting();
+        awaitingSoleSource =
+                backfill.groupsAwaiting(group -> HistorySources.givingUpSoleReplica(group, catalog.layout()));
         isBackfilling = backfill.isBusy();
         boolean fetching = isBackfilling || examined.size() < unexamined.size();
         if (++ticks % REPORT_TICKS == 0 || fetching != report.fetching()) {
