@@ -340,7 +340,7 @@ public final class Server {
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
         if (history != null) {
-            history.start();
+            history.start(Objects.requireNonNull(host)::fail);
         }
         if (gateway != null) {
             gateway.start();

@@ -12,6 +12,7 @@ final class Content {
     private static final int SECTOR_BYTES = 512;
 
     final long birthMillis;
+    boolean failsNextSync;
     private Image cached;
     private final Image durable;
     private final List<Edit> unsynced = new ArrayList<>();

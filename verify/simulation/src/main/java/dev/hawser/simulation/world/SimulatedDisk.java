@@ -141,6 +141,11 @@ public final class SimulatedDisk {
         namedLike(prefix).forEach(Content::failSync);
     }
 
+    /** Has the next sync of each such file fail, while the rest of the disk works. */
+    public void failNextSyncOf(String prefix) {
+        namedLike(prefix).forEach(content -> content.failsNextSync = true);
+    }
+
     private Stream<Content> namedLike(String prefix) {
         return names.entrySet().stream()
                 .filter(file -> file.getKey().startsWith(prefix))
@@ -263,6 +268,10 @@ public final class SimulatedDisk {
         public void sync() throws IOException {
             try {
                 disk.beforeChange(Ailment.FAILING_SYNC);
+                if (content.failsNextSync) {
+                    content.failsNextSync = false;
+                    throw new IOException("Input/output error");
+                }
             } catch (IOException failure) {
                 content.failSync();
                 throw failure;

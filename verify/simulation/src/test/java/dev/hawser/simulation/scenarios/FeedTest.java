@@ -116,6 +116,28 @@ class FeedTest {
     }
 
     @Test
+    void noCheckpointCutsTheLogAfterASyncOfTheHistoryHasFailed() {
+        story = new Scenario(1, 1, 1);
+        SimulatedServer store = story.cluster.server(1);
+        SimulatedClient writer = story.connect();
+        write(writer, 3, 10);
+        story.passMillis(100);
+        store.disk().failNextSyncOf("history-");
+        SharedMap<String, String> blobs = writer.share("share0").map("blobs", String.class);
+        for (int i = 0; i < 150 && store.isReady(); i++) {
+            String value = i + "x".repeat(2_000);
+            var unused = writer.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, "key", value));
+            story.passMillis(100);
+        }
+        store.kill();
+        store.start();
+        story.cluster.awaitReady();
+        story.passMillis(5_000);
+
+        assertThat(judge()).hasSizeGreaterThan(3);
+    }
+
+    @Test
     void damagedFilesAreMendedFromTheOtherStores() {
         write(story.connect(), 40, 2_000);
         story.passMillis(500);

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -148,7 +149,11 @@ final class GroupHistory {
         for (Segment segment : segments.values()) {
             segment.sync();
         }
-        disk.syncFolder();
+        try {
+            disk.syncFolder();
+        } catch (IOException failure) {
+            throw new SyncFailedException(failure.getMessage());
+        }
     }
 
     private void writeIdle() throws IOException {

@@ -16,6 +16,7 @@ import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +93,7 @@ public final class HistoryService {
     private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
     private volatile boolean isBackfilling;
+    private final CompletableFuture<IOException> failedSync = new CompletableFuture<>();
     private volatile List<Integer> awaitingSoleSource = List.of();
     private volatile HistoryReport report = HistoryReport.NONE;
 
@@ -132,7 +135,9 @@ public final class HistoryService {
         }
     }
 
-    public void start() {
+    /** After a failed sync only the log has what was dropped. So the server must stop, and replay that at its next start. */
+    public void start(Consumer<IOException> onFailedSync) {
+        var unused = failedSync.thenAccept(onFailedSync);
         messages.execute(() -> courier.open(Mailbox.Kind.HISTORY, 0, ToHistory::read, this::receive));
         loop.execute(() -> loop.every(silence.tickMicros(), () -> attempt(this::tick)));
     }
@@ -199,7 +204,7 @@ public final class HistoryService {
                         synced.set(true);
                     }
                 });
-                return () -> synced.get() || backlog.isHung();
+                return () -> (synced.get() || backlog.isHung()) && !failedSync.isDone();
             }
 
             @Override
@@ -337,7 +342,9 @@ public final class HistoryService {
     }
 
     private boolean mayBeReplayed(GroupHistory history) {
-        return settings.maxBytes() > 0 && !retention.isDiskFull() && (hasFailedSinceSync || history.awaitsReplay());
+        return settings.maxBytes() > 0
+                && !retention.isDiskFull()
+                && (hasFailedSinceSync || failedSync.isDone() || history.awaitsReplay());
     }
 
     private @Nullable String nameOf(int share, GroupHistory history) {
@@ -390,7 +397,7 @@ public final class HistoryService {
         }
     }
 
-    /** Trouble with these files costs history, and nothing else. */
+    /** Unless a sync fails, trouble with these files costs history and nothing else. */
     private void attempt(Work work) {
         try {
             if (!closed) {
@@ -398,8 +405,12 @@ public final class HistoryService {
             }
         } catch (Segment.DamagedException damaged) {
             LOG.warn("The file {}. What it lacks will be fetched from the other stores", damaged.getMessage());
-            hasFailedSinceSync |= damaged.isFailedSync;
+            if (damaged.isFailedSync) {
+                failedSync.complete(damaged);
+            }
             groups.values().forEach(history -> attempt(() -> history.salvage(damaged.segment)));
+        } catch (SyncFailedException failure) {
+            failedSync.complete(failure);
         } catch (IOException failure) {
             noteFailure(failure);
         }

@@ -39,7 +39,7 @@ final class Segment {
         final boolean isFailedSync;
 
         DamagedException(Segment segment, boolean isFailedSync, @Nullable Exception cause) {
-            super(segment.name + " is damaged", cause);
+            super(segment.name + (isFailedSync ? " could not be synced" : " is damaged"), cause);
             this.segment = segment;
             this.isFailedSync = isFailedSync;
         }
