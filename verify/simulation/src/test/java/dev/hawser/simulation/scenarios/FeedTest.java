@@ -138,6 +138,30 @@ class FeedTest {
     }
 
     @Test
+    void noLossIsReportedWhileTheStoresHaveTheHistoryBetweenThem() {
+        story = new Scenario(3, 3, 2);
+        SimulatedClient client = story.connect("share0");
+        new FeedAudit(story.cluster, new Dice(1)).follow();
+        // The page with this commit needs all that is applied until it is decided, and each store misses some of that.
+        Runnable decide = story.loseBallotsOf("share1");
+        story.startAppending(story.connect(), story.newLists(List.of("share0", "share1")));
+        story.passMillis(3_000);
+        Runnable fetch = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Blocks);
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.kill();
+            write(client, 150, 2_000);
+            store.start();
+            story.cluster.awaitReady();
+        }
+        decide.run();
+        story.passMillis(3_000);
+        fetch.run();
+        story.passMillis(60_000);
+
+        assertThat(judge()).hasSize(451);
+    }
+
+    @Test
     void damagedFilesAreMendedFromTheOtherStores() {
         write(story.connect(), 40, 2_000);
         story.passMillis(500);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Fills the holes in a store's history from the other stores, one request at a time. A hole is left by a checkpoint that was installed in
@@ -73,6 +74,7 @@ final class Backfill {
             if (!isRepeat || ticks >= restTicks) {
                 restTicks = isRepeat ? Math.min(LONGEST_REST_TICKS, 2 * restTicks) : SHORTEST_REST_TICKS;
                 lastRound = next;
+                answered.retainAll(new HashSet<>(next));
                 round.addAll(next);
                 ask();
             }
@@ -84,14 +86,17 @@ final class Backfill {
         return (!round.isEmpty() && restTicks == SHORTEST_REST_TICKS) || !lastRound.containsAll(questions(sourcesOf));
     }
 
+    /** Tells whether a store that is up has yet to answer about one of its holes. */
+    boolean mayFill(GroupHistory history) {
+        return groupsAwaiting(sourcesOf).contains(history.group);
+    }
+
     /** Returns the groups with a hole about which one of these stores, up or not, has yet to answer. */
-    List<Integer> groupsAwaiting(IntFunction<List<Integer>> storesOf) {
-        List<Question> questions = questions(storesOf);
-        answered.retainAll(questions);
-        return questions.stream()
+    Set<Integer> groupsAwaiting(IntFunction<List<Integer>> storesOf) {
+        return questions(storesOf).stream()
                 .filter(question -> !answered.contains(question))
                 .map(question -> question.history.group)
-                .toList();
+                .collect(Collectors.toSet());
     }
 
     private List<Question> questions(IntFunction<List<Integer>> storesOf) {

@@ -94,7 +94,7 @@ public final class HistoryService {
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
     private volatile boolean isBackfilling;
     private final CompletableFuture<IOException> failedSync = new CompletableFuture<>();
-    private volatile List<Integer> awaitingSoleSource = List.of();
+    private volatile Set<Integer> awaitingSoleSource = Set.of();
     private volatile HistoryReport report = HistoryReport.NONE;
 
     /** Reads the disk, which blocks. */
@@ -329,7 +329,10 @@ public final class HistoryService {
                         .read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
         boolean hasNews = page.through().isAfter(read.after());
         boolean isMissing = run == null || (!hasNews && run.floor() < history.wholeAfter());
-        if (isMissing && !mayBeReplayed(history)) {
+        if (isMissing && !read.pattern().isEmpty() && backfill.mayFill(history)) {
+            // A page needs one store that has all of it, and each may have only a part so far.
+            send(lane, new ToHistory.Page(read.request(), 0, history.endTime(), page));
+        } else if (isMissing && !mayBeReplayed(history)) {
             send(lane, new ToHistory.Lacking(read.request(), history.wholeAfter()));
         } else if (hasNews || loop.nowMicros() >= reader.untilMicros || waiting.size() >= MAX_REQUESTS) {
             send(
