@@ -6,11 +6,13 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | Bug | Reports | Harm | State |
 |---|---|---|---|
 | [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
+| [A checkpoint cuts the log although the history's sync has failed](a-checkpoint-passes-a-failed-sync-of-the-history.md) | the simulation | lost data | fixed |
 | [A clone turns typed values into records](a-clone-changes-types.md) | none | lost data | fixed |
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
 | [A constructor that rebuilds a nested record strips its unknown fields](a-constructor-changes-a-nested-identity.md) | none | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
+| [History that a failed sync left only in the cache counts as saved](a-failed-sync-leaves-history-in-the-cache.md) | the simulation | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
 | [A force of the directory is forgotten if all its replicas restart](a-force-is-forgotten-in-a-restart.md) | none | lost data | fixed |
@@ -74,7 +76,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [An old program's put erases a confirmed nested field](put-erases-a-nested-field.md) | K3 | lost data | fixed |
 | [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |
 | [Rebuilding an element of a nested list or set, or updating a nested field, drops unknown fields](rebuilt-element-loses-its-fields.md) | K26 | lost data | fixed |
-| [Removing a sole replica's server can lose history](removing-a-sole-replica-loses-history.md) | the simulation | lost data | partly fixed |
+| [Removing a sole replica's server can lose history](removing-a-sole-replica-loses-history.md) | the simulation | lost data | fixed |
 | [A repeated delete deletes a new share of the same name](repeated-delete-hits-a-new-share.md) | K27 | lost data | fixed |
 | [After a rightful force, `status` advises giving up what the group has confirmed since](status-advises-giving-up-a-rightful-force.md) | none | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
@@ -94,6 +96,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
+| [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
 | [A new group refuses honest ids as used](a-new-group-refuses-honest-ids.md) | K13 P8 | wrong answer | fixed |
