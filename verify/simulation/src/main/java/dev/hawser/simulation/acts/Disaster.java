@@ -107,8 +107,12 @@ public final class Disaster {
         List<SimulatedServer> chosen = new ArrayList<>(cluster.stores());
         if (isMinorityLost) {
             nemesis.heal();
-            // The operator may have asked a server to stop, which takes a few seconds at most.
+            // The operator may have asked a server to stop, which usually takes a few seconds, and 18 at most.
             timeline.runFor(Micros.ofSeconds(operator == null ? 0 : 5));
+            cluster.await(
+                    () -> cluster.servers().stream().noneMatch(SimulatedServer::isStopping),
+                    Micros.ofSeconds(13),
+                    () -> "a server that was asked to stop ends");
             cluster.servers().forEach(SimulatedServer::start);
             cluster.await(this::areMembersReady, Micros.ofSeconds(20), () -> "the members get ready");
             timeline.runFor(dice.between(0, 300_000));

@@ -38,6 +38,7 @@ public final class SimulatedServer {
     private final Dice dice;
     private SimulatedDisk disk;
     private SimulatedProcess process;
+    private @Nullable SimulatedProcess askedToStop;
     private @Nullable Server running;
     private double clockRate = 1;
     private long timeOfDayErrorMicros;
@@ -90,6 +91,10 @@ public final class SimulatedServer {
 
     public boolean isReady() {
         return isUp() && running != null && running.isReady();
+    }
+
+    public boolean isStopping() {
+        return askedToStop != null && askedToStop.isAlive();
     }
 
     boolean hasStarted() {
@@ -158,6 +163,7 @@ public final class SimulatedServer {
     public void stop() {
         note("is asked to stop");
         SimulatedProcess stopping = process;
+        askedToStop = stopping;
         if (running == null || !isUp()) {
             stopping.kill();
         } else {
