@@ -83,6 +83,10 @@ public final class Forgery implements Link.Listener {
         return verdict;
     }
 
+    public void leave() {
+        link.close();
+    }
+
     private static Key keyOf(String counter) {
         return CollectionKey.of(counter, CollectionKind.COUNTER).prefix();
     }
