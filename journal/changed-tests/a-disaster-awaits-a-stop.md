@@ -3,3 +3,5 @@
 In seed 6100006205 a server was asked to stop, and then cut off while its gateway drained. It ended after 10 to 12 s, within the 18 s that the manual allows. `Disaster` had given it only until 5 s after the healing. So its start of that server did nothing, and it then waited in vain for the server to get ready.
 
 The act now demands that the stop ends within 18 s of the healing, and then starts the servers. They still have 20 s to get ready. We did not trace what the drain was waiting for.
+
+Seed 6100008466 failed in the same way, with a server that had been asked to stop before the healing.
