@@ -32,6 +32,7 @@ final class ReplicaSupervisor {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
+    private static final int STUCK_TICKS = 20;
     private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
 
     private final Control control;
@@ -50,6 +51,8 @@ final class ReplicaSupervisor {
     private long nextHandOverMicros;
     private long nextExplanationMicros = Long.MIN_VALUE;
     private int handOvers;
+    private long appliedAtLastTick;
+    private int stuckTicks;
     private boolean hasReadAfresh;
     private boolean stopping;
     private boolean closed;
@@ -153,6 +156,7 @@ final class ReplicaSupervisor {
     private void tick() {
         ReplicaStatus status = replica.status();
         onStatus.accept(status);
+        watchProgress(status);
         passOnFloor();
         Directory directory = control.copy().latest();
         if (status.role() != Role.LEADER
@@ -184,6 +188,14 @@ final class ReplicaSupervisor {
         }
         if (loop.nowMicros() >= nextHandOverMicros) {
             considerHandOver(status, directory.layout(), entry);
+        }
+    }
+
+    private void watchProgress(ReplicaStatus status) {
+        stuckTicks = rounds.mayApply() || status.appliedIndex() > appliedAtLastTick ? 0 : stuckTicks + 1;
+        appliedAtLastTick = status.appliedIndex();
+        if (stuckTicks == STUCK_TICKS) {
+            LOG.warn("The replica of group {} stands still until the disk has taken its history", group);
         }
     }
 
@@ -288,7 +300,7 @@ final class ReplicaSupervisor {
                 .filter(voter -> active.contains(voter) && entry.wanted().contains(voter))
                 .toList();
         int preferred = entry.preferredLeader();
-        if (stopping) {
+        if (stopping || stuckTicks >= STUCK_TICKS) {
             handOver(
                     withTimeToSpare(welcome.isEmpty() ? fit : welcome),
                     control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));

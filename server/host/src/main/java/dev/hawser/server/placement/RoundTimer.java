@@ -139,6 +139,11 @@ final class RoundTimer implements StateMachine {
     }
 
     @Override
+    public boolean mayApply() {
+        return machine.mayApply();
+    }
+
+    @Override
     public long roomForLog() {
         return machine.roomForLog();
     }

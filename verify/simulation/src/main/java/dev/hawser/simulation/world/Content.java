@@ -13,6 +13,7 @@ final class Content {
 
     final long birthMillis;
     boolean failsNextSync;
+    boolean failsNextWrite;
     private Image cached;
     private final Image durable;
     private final List<Edit> unsynced = new ArrayList<>();

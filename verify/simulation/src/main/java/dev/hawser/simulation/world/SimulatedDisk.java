@@ -146,6 +146,11 @@ public final class SimulatedDisk {
         namedLike(prefix).forEach(content -> content.failsNextSync = true);
     }
 
+    /** Has the next write to each such file fail, while the rest of the disk works. */
+    public void failNextWriteOf(String prefix) {
+        namedLike(prefix).forEach(content -> content.failsNextWrite = true);
+    }
+
     private Stream<Content> namedLike(String prefix) {
         return names.entrySet().stream()
                 .filter(file -> file.getKey().startsWith(prefix))
@@ -255,6 +260,10 @@ public final class SimulatedDisk {
         @Override
         public void write(long position, ByteBuffer from) throws IOException {
             disk.beforeChange(Ailment.FULL);
+            if (content.failsNextWrite) {
+                content.failsNextWrite = false;
+                throw new IOException("Input/output error");
+            }
             content.write(position, from);
         }
 

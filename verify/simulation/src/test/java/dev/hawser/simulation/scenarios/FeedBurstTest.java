@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Small commits can make far more history than a heap holds. Only a disk that is full, failed or hung may cost any of it. */
+/** Small commits can make far more history than a heap holds. Only a full disk may cost any of it. */
 class FeedBurstTest {
     private static final long HEAP_BYTES = 64 << 20;
     private static final int PLANS = 100;
@@ -105,28 +105,45 @@ class FeedBurstTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aHistoryThatHangsOrHasNoRoomIsGivenUpAndCommitsGoOn(boolean hangs) {
-        var site = new Site(1, 1, 1);
-        FeedReader feed = site.story.await(site.client.hawser().feeds().open("billing", "*", Feed.Start.OLDEST));
-        long bytesBefore = site.store().liveBytes();
-        if (hangs) {
-            site.store().process().stall("disk-history", Micros.ofSeconds(40));
-        } else {
-            site.store().disk().setCapacity(100 << 20);
-        }
+    @ValueSource(ints = {1, 3})
+    void aHistoryThatHangsLosesNothingAndAnotherReplicaTakesTheLead(int replicas) {
+        var site = new Site(replicas, 1, 1);
+        SimulatedServer leader = site.story.leaderOf("share0");
+        long bytesBefore = leader.liveBytes();
+        leader.process().stall("disk-history", Micros.ofSeconds(40));
 
         List<CompletableFuture<Outcome<Void>>> patches = site.startPatches(300);
         site.story.passMillis(1_000);
         List<CompletableFuture<Outcome<Void>>> later = site.startPatches(300);
-        site.story.passMillis(hangs ? 35_000 : 2_000);
+        site.story.passMillis(5_000);
+
+        assertThat(later).allMatch(call -> call.isDone() == (replicas > 1));
+        site.story.passMillis(30_000);
+        assertThat(leader.liveBytes() - bytesBefore).isLessThan(HEAP_BYTES / 12);
+        site.story.passMillis(7_000);
+        patches.forEach(site::awaitCommit);
+        later.forEach(site::awaitCommit);
+        assertThat(site.judge()).hasSize(601);
+    }
+
+    @Test
+    void aHistoryThatHasNoRoomIsGivenUpAndCommitsGoOn() {
+        var site = new Site(1, 1, 1);
+        FeedReader feed = site.story.await(site.client.hawser().feeds().open("billing", "*", Feed.Start.OLDEST));
+        long bytesBefore = site.store().liveBytes();
+        site.store().disk().setCapacity(100 << 20);
+
+        List<CompletableFuture<Outcome<Void>>> patches = site.startPatches(300);
+        site.story.passMillis(1_000);
+        List<CompletableFuture<Outcome<Void>>> later = site.startPatches(300);
+        site.story.passMillis(2_000);
 
         assertThat(patches).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
         assertThat(later).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
         assertThat(site.store().liveBytes() - bytesBefore).isLessThan(HEAP_BYTES / 12);
         site.story.passMillis(7_000);
         assertThat(site.story.cluster.status().problems())
-                .anyMatch(problem -> problem.contains(hangs ? "disk does not answer" : "disk is nearly full"));
+                .anyMatch(problem -> problem.contains("disk is nearly full"));
         assertThatThrownBy(() -> {
                     for (int page = 0; page < 100; page++) {
                         feed.take(site.story.await(feed.askForPage(HistoryPage.MAX_BYTES)));
@@ -136,7 +153,7 @@ class FeedBurstTest {
     }
 
     @Test
-    void aLeaderWhoseDiskHangsInABurstGivesWayLongBeforeItsHistoryIsGivenUp() {
+    void aLeaderWhoseDiskHangsInABurstGivesWay() {
         var site = new Site(3, 1, 1);
         SimulatedServer leader = site.story.leaderOf("share0");
         List.of("disk-log", "disk-checkpoints", "disk-chores", "disk-history")

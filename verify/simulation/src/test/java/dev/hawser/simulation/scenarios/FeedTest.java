@@ -1,5 +1,7 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -115,14 +117,19 @@ class FeedTest {
         assertThat(operator.status().settled()).isTrue();
     }
 
-    @Test
-    void noCheckpointCutsTheLogAfterASyncOfTheHistoryHasFailed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noCheckpointCutsTheLogAfterTheHistoryCouldNotBeSaved(boolean failsSync) {
         story = new Scenario(1, 1, 1);
         SimulatedServer store = story.cluster.server(1);
         SimulatedClient writer = story.connect();
         write(writer, 3, 10);
         story.passMillis(100);
-        store.disk().failNextSyncOf("history-");
+        if (failsSync) {
+            store.disk().failNextSyncOf("history-");
+        } else {
+            store.disk().failNextWriteOf("history-");
+        }
         SharedMap<String, String> blobs = writer.share("share0").map("blobs", String.class);
         for (int i = 0; i < 150 && store.isReady(); i++) {
             String value = i + "x".repeat(2_000);

@@ -18,16 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A few bytes of log can replace a megabyte, so no limit on the log bounds this, and no disk is sure to keep up. Instead each replica has
  * an equal part of the room, and begins no batch while half of that is taken. A batch cannot pause, so whatever it has beyond the room goes
- * into a {@link Spill}. Blocks are dropped only if the disk is full, fails or hangs.
+ * into a {@link Spill}. Blocks are dropped only if the disk is full, or has failed so that the store stops.
  */
 final class Backlog {
     private static final int HELD_BYTES_PER_BLOCK = 400;
 
     /** Room is given back after so many bytes have been written. */
     private static final int PIECE_BYTES = 1 << 20;
-
-    /** A busy disk can take seconds for one sync. With the shipped tick this is 30 s, after which Linux gives up on a request too. */
-    private static final int HUNG_TICKS = 300;
 
     /** What becomes of the blocks. */
     interface Writer {
@@ -37,8 +34,8 @@ final class Backlog {
         /** Takes some of a group's blocks, in their order, during {@link #drain}. */
         void write(int group, List<Block> blocks);
 
-        /** Hears why some blocks will never come, on any loop. */
-        void onDropped(String cause);
+        /** Hears that the disk has no room for some blocks, on any loop. */
+        void onDropped();
 
         /** Hears that a spill could not be written or read, on any loop. */
         void onFailed(IOException failure);
@@ -50,23 +47,16 @@ final class Backlog {
 
     private final long roomBytes;
     private final Disk disk;
-    private final Loop loop;
-    private final Silence silence;
     private final Writer writer;
     private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger intakes = new AtomicInteger();
     private final AtomicLong spills = new AtomicLong();
     private final AtomicLong allBytes = new AtomicLong();
-    private long lookedAtMicros;
-    private long stillMicros;
 
-    Backlog(long roomBytes, Disk disk, Loop loop, Silence silence, Writer writer) {
+    Backlog(long roomBytes, Disk disk, Writer writer) {
         this.roomBytes = roomBytes;
         this.disk = disk;
-        this.loop = loop;
-        this.silence = silence;
         this.writer = writer;
-        noteProgress();
     }
 
     Intake open(int group) {
@@ -74,7 +64,7 @@ final class Backlog {
         return new Intake(group);
     }
 
-    /** Writes the batches that have ended so far. It is called on the history's loop, at least once a tick. */
+    /** Writes the batches that have ended so far. It is called on the history's loop. */
     void drain() {
         List<Batch> batches = new ArrayList<>();
         for (Batch batch = queue.poll(); batch != null; batch = queue.poll()) {
@@ -82,21 +72,6 @@ final class Backlog {
         }
         batches.forEach(batch -> batch.from.gather(batch));
         batches.forEach(batch -> batch.from.writeGathered());
-        noteProgress();
-    }
-
-    /** Tells whether the history's loop has stood still for too long, while this was asked again and again. Any thread may ask. */
-    synchronized boolean isHung() {
-        long now = loop.nowMicros();
-        // A long gap between two looks may have been a pause of the whole process, for which the disk is not to blame.
-        stillMicros += Math.min(now - lookedAtMicros, silence.patienceMicros());
-        lookedAtMicros = now;
-        return stillMicros > silence.microsOf(HUNG_TICKS);
-    }
-
-    private synchronized void noteProgress() {
-        lookedAtMicros = loop.nowMicros();
-        stillMicros = 0;
     }
 
     private static long bytesOf(Block block) {
@@ -123,7 +98,7 @@ final class Backlog {
         }
 
         boolean mayBeginBatch() {
-            return ownBytes.get() <= room() / 2 || isHung();
+            return ownBytes.get() <= room() / 2;
         }
 
         void add(Block block) {
@@ -139,13 +114,9 @@ final class Backlog {
                 held.add(block);
                 return true;
             }
-            if (isHung()) {
-                writer.onDropped("its disk does not answer");
-                return false;
-            }
             // All that waits will be written before its spill is freed, and must leave room for the log.
             if (disk.freeBytes() - allBytes.get() < Retention.LEAST_FREE_BYTES) {
-                writer.onDropped(HistoryReport.DISK_NEARLY_FULL);
+                writer.onDropped();
                 return false;
             }
             try {
@@ -213,7 +184,6 @@ final class Backlog {
                 count(-gatheredBytes);
                 gathered = new ArrayList<>();
                 gatheredBytes = 0;
-                noteProgress();
             }
         }
     }

@@ -26,6 +26,15 @@ final class GroupHistory {
     /** The blocks after one sequence number, through another. */
     record Hole(long after, long through) {}
 
+    /** Says that some blocks could not be written or synced, and are now missing. */
+    static final class UnsavedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnsavedException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     final int group;
 
     /** How many replicas on this server answer for it. Without one, it is only kept until its time is up. */
@@ -145,15 +154,25 @@ final class GroupHistory {
     /** Makes all that it has been given durable. */
     void sync() throws IOException {
         writeIdle();
-
-        for (Segment segment : segments.values()) {
-            segment.sync();
-        }
         try {
+            for (Segment segment : segments.values()) {
+                segment.sync();
+            }
             disk.syncFolder();
         } catch (IOException failure) {
-            throw new SyncFailedException(failure.getMessage());
+            throw unsaved(failure);
         }
+    }
+
+    private UnsavedException unsaved(IOException failure) {
+        if (failure instanceof Segment.DamagedException cutBack) {
+            try {
+                salvage(cutBack.segment);
+            } catch (IOException another) {
+                failure.addSuppressed(another);
+            }
+        }
+        return new UnsavedException(failure);
     }
 
     private void writeIdle() throws IOException {
@@ -180,10 +199,14 @@ final class GroupHistory {
                     && bytes < WRITE_BYTES
                     && blocks.get(end).summary().after()
                             == blocks.get(end - 1).summary().through());
-            Segment segment = segmentFor(blocks.get(start).summary());
-            segment.append(blocks.subList(start, end));
-            segments.put(segment.summary().after(), segment);
-            segment.syncIfDue();
+            try {
+                Segment segment = segmentFor(blocks.get(start).summary());
+                segment.append(blocks.subList(start, end));
+                segments.put(segment.summary().after(), segment);
+                segment.syncIfDue();
+            } catch (IOException failure) {
+                throw unsaved(failure);
+            }
         }
     }
 

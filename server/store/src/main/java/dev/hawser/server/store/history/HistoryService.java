@@ -40,10 +40,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A store's history of all its groups. The files belong to one loop that may block, and another carries the messages. A replica waits only
- * while its {@link Backlog} is long. What a full or failed disk cannot take is dropped, and fetched from another store later.
+ * while its {@link Backlog} is long. What a full disk cannot take is dropped, and fetched from another store later.
  *
  * <p>The files need no sync for a commit, because a restart replays the log since the last checkpoint, which makes the same blocks again.
- * So only a checkpoint waits for them. They outlive the replica, whose successor may not have fetched them yet.
+ * So a checkpoint waits for them, however long that takes, and a store that cannot write them stops unless its disk is full.
+ * They outlive the replica, whose successor may not have fetched them yet.
  */
 public final class HistoryService {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
@@ -93,7 +94,7 @@ public final class HistoryService {
     private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
     private volatile boolean isBackfilling;
-    private final CompletableFuture<IOException> failedSync = new CompletableFuture<>();
+    private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
     private volatile Set<Integer> awaitingSoleSource = Set.of();
     private volatile HistoryReport report = HistoryReport.NONE;
 
@@ -115,7 +116,7 @@ public final class HistoryService {
         this.catalog = catalog;
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
-        backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, loop, silence, new Writer());
+        backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         backfill = new Backfill(
                 groups.values(),
@@ -135,9 +136,9 @@ public final class HistoryService {
         }
     }
 
-    /** After a failed sync only the log has what was dropped. So the server must stop, and replay that at its next start. */
-    public void start(Consumer<IOException> onFailedSync) {
-        var unused = failedSync.thenAccept(onFailedSync);
+    /** After a failed write or sync, only the log has what was dropped. So the server must stop, and replay that at its next start. */
+    public void start(Consumer<IOException> onDiskFailure) {
+        var unused = diskFailure.thenAccept(onDiskFailure);
         messages.execute(() -> courier.open(Mailbox.Kind.HISTORY, 0, ToHistory::read, this::receive));
         loop.execute(() -> loop.every(silence.tickMicros(), () -> attempt(this::tick)));
     }
@@ -201,10 +202,10 @@ public final class HistoryService {
                         // The log is likely about to fail too, and must still be there for the replay after that.
                         loop.schedule(silence.patienceMicros(), () -> synced.set(true));
                     } else {
-                        synced.set(true);
+                        synced.set(!closed);
                     }
                 });
-                return () -> (synced.get() || backlog.isHung()) && !failedSync.isDone();
+                return () -> synced.get() && !diskFailure.isDone();
             }
 
             @Override
@@ -265,13 +266,13 @@ public final class HistoryService {
         }
 
         @Override
-        public void onDropped(String cause) {
-            whyDropped.set(cause);
+        public void onDropped() {
+            whyDropped.set(HistoryReport.DISK_NEARLY_FULL);
         }
 
         @Override
         public void onFailed(IOException failure) {
-            noteFailure(failure);
+            noteUnsaved(failure);
         }
     }
 
@@ -347,7 +348,7 @@ public final class HistoryService {
     private boolean mayBeReplayed(GroupHistory history) {
         return settings.maxBytes() > 0
                 && !retention.isDiskFull()
-                && (hasFailedSinceSync || failedSync.isDone() || history.awaitsReplay());
+                && (hasFailedSinceSync || diskFailure.isDone() || history.awaitsReplay());
     }
 
     private @Nullable String nameOf(int share, GroupHistory history) {
@@ -400,23 +401,26 @@ public final class HistoryService {
         }
     }
 
-    /** Unless a sync fails, trouble with these files costs history and nothing else. */
     private void attempt(Work work) {
         try {
             if (!closed) {
                 work.run();
             }
+        } catch (GroupHistory.UnsavedException failure) {
+            noteUnsaved(failure);
         } catch (Segment.DamagedException damaged) {
             LOG.warn("The file {}. What it lacks will be fetched from the other stores", damaged.getMessage());
-            if (damaged.isFailedSync) {
-                failedSync.complete(damaged);
-            }
             groups.values().forEach(history -> attempt(() -> history.salvage(damaged.segment)));
-        } catch (SyncFailedException failure) {
-            failedSync.complete(failure);
         } catch (IOException failure) {
             noteFailure(failure);
         }
+    }
+
+    private void noteUnsaved(IOException failure) {
+        if (disk.freeBytes() >= Retention.LEAST_FREE_BYTES) {
+            diskFailure.complete(failure);
+        }
+        noteFailure(failure);
     }
 
     private void noteFailure(IOException failure) {

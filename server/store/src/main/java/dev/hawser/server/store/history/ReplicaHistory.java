@@ -12,7 +12,7 @@ public interface ReplicaHistory {
     /** Tells whether the replica may apply another batch. If not, it must ask again soon. */
     boolean mayBeginBatch();
 
-    /** Starts to make all that has been recorded durable. The result tells any thread whether that has ended, or the disk hangs. */
+    /** Starts to make all that has been recorded durable. The result tells any thread whether it is, but for what a full disk could not take. */
     BooleanSupplier sync();
 
     /** Has this server keep the history of a group that has been merged into this one, and ended at that index and time. */

@@ -36,12 +36,10 @@ final class Segment {
         private static final long serialVersionUID = 1;
 
         final transient Segment segment;
-        final boolean isFailedSync;
 
         DamagedException(Segment segment, boolean isFailedSync, @Nullable Exception cause) {
             super(segment.name + (isFailedSync ? " could not be synced" : " is damaged"), cause);
             this.segment = segment;
-            this.isFailedSync = isFailedSync;
         }
     }
 

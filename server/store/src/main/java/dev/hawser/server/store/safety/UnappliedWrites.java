@@ -266,6 +266,10 @@ final class UnappliedWrites {
                     object = next.change().applyTo(object);
                 }
                 last.setObject(object);
+                if (version != null) {
+                    // Only a key's last write is looked at. A copy for each patch of a large object would fill the heap.
+                    version.setObject(null);
+                }
             }
             return last.object;
         }
