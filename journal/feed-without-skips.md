@@ -47,3 +47,9 @@ Of the 17 cases of `FeedBurstTest`, 15 fail on the old code. Random seeds now ge
 - If only the history's files hang, and the log's do not, a replica whose room is taken stands still for 30 s. A leader whose whole disk hangs gives way, as before.
 - Nothing slows a leader for a follower's history. A follower with a slower disk falls behind in applying, and must make that up before it can serve as leader. That was not measured.
 - A patch still costs its whole object on the disk. So 36,000 patches of 900 KB push everything else out of a history of 32 GB.
+
+## What a review changed
+
+- **No replica had ever waited.** `RoundTimer` wraps the state machine, and did not pass `mayApply` on, so the default said yes. Every test passed, because all the excess went through temporary files, which the replica's own thread wrote. The numbers above are of that code. A test now demands that a sole replica stands still.
+- **Once it waited, the leader's heap grew by 52 MB** for 600 patches of 100 KB. It kept a copy of the object for each unapplied patch, and now keeps the last.
+- **A hung history is no longer given up.** That cost 30 s and then the history too. Its leader now hands over after 2 s, and a sole replica waits, as it does for its log. Stopping the store was the other choice, but a hiccup of a network disk would then need an operator.

@@ -10,6 +10,6 @@ Reports: the simulation. Harm: lost data. State: fixed.
 
 **Fix.** A failed sync of the history stops the server's replicas, as one of the log does, and no checkpoint counts after it. The next start replays the log. So a store with such a disk now needs a restart, even where other stores could have filled the hole.
 
-**Not changed.** A failed write still costs history and stops nothing, as commits must go on beside a history that has no room.
+**The common cause.** A failed write, and files that hung for 30 s, let a checkpoint pass too. Now only a full disk does: a failed write stops the store unless less than 128 MB are free, and a history that hangs is waited for.
 
-**Test.** `FeedTest.noCheckpointCutsTheLogAfterASyncOfTheHistoryHasFailed`.
+**Test.** `FeedTest.noCheckpointCutsTheLogAfterTheHistoryCouldNotBeSaved`, and `FeedBurstTest.aHistoryThatHangsLosesNothingAndAnotherReplicaTakesTheLead`.

@@ -4,8 +4,6 @@ Reports: a trial on real processes. Harm: lost data. State: fixed.
 
 **Found by** a tester, in [trials on real processes](../trying-the-feed.md).
 
-**Found by** a tester, in [trials on real processes](../trying-the-feed.md).
-
 **Seen.** One healthy store with a heap of 700 MB, on crowded cores. One client sent 500 updates of one small field of a 900 KB object in `plans`, mixed with 500 adds in `yard/1`, all at once. All were committed.
 A consumer of `yard/*` got a `NotRetainedException`, and 355 of its 500 commits. The log blamed a slow disk. The loss is never silent, and the shares lose nothing.
 

@@ -142,8 +142,7 @@ class FeedBurstTest {
         assertThat(later).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
         assertThat(site.store().liveBytes() - bytesBefore).isLessThan(HEAP_BYTES / 12);
         site.story.passMillis(7_000);
-        assertThat(site.story.cluster.status().problems())
-                .anyMatch(problem -> problem.contains("disk is nearly full"));
+        assertThat(site.story.cluster.status().problems()).anyMatch(problem -> problem.contains("disk is nearly full"));
         assertThatThrownBy(() -> {
                     for (int page = 0; page < 100; page++) {
                         feed.take(site.story.await(feed.askForPage(HistoryPage.MAX_BYTES)));

@@ -16,7 +16,6 @@ import java.io.File;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +33,9 @@ class EndlessDeletesTest {
 
     /** Room for the 1 MB of tickets that are alive at once, but not for 9 MB of deleted keys. */
     private static final long CHECKPOINT_LIMIT_BYTES = 4 << 20;
+
+    /** The history is meant to keep deleted objects. It has a limit of its own, and must not raise that of the other files. */
+    private static final String ALL_BUT_HISTORY = "(?!history-).*";
 
     @RegisterExtension
     static final Rig RIG = new Rig(ClusterPlan.servers(1)
@@ -84,12 +86,11 @@ class EndlessDeletesTest {
         mostDiskBytesWhileWriting(200);
 
         // The log outgrows its size for as long as a checkpoint is late, so only what remains is judged.
-        eventually(
-                "the disk is under " + limit + " bytes",
-                () -> diskBytes(server.dataFolder().toFile()) < limit);
+        eventually("the disk is under " + limit + " bytes", () -> bytesIn(ALL_BUT_HISTORY) < limit);
+        eventually("the history is about its set size", () -> bytesIn("history-.*") < 33 << 20);
         eventually("a checkpoint is rid of the deleted keys", () -> {
             mostDiskBytesWhileWriting(10);
-            long bytes = checkpointBytes();
+            long bytes = bytesIn("group-1-.*checkpoint");
             return bytes > 0 && bytes < CHECKPOINT_LIMIT_BYTES;
         });
     }
@@ -105,7 +106,7 @@ class EndlessDeletesTest {
         long most = 0;
         for (int round = 0; round < megabytes; round++) {
             createAndDelete(4, "", ticket);
-            most = Math.max(most, diskBytes(server.dataFolder().toFile()));
+            most = Math.max(most, bytesIn(ALL_BUT_HISTORY));
         }
         return most;
     }
@@ -132,16 +133,16 @@ class EndlessDeletesTest {
         return outcomes.getFirst().id();
     }
 
-    private long checkpointBytes() {
-        File[] files = server.dataFolder().toFile().listFiles((folder, name) -> name.matches("group-1-.*checkpoint"));
-        return Stream.of(Objects.requireNonNull(files)).mapToLong(File::length).sum();
+    private long bytesIn(String names) {
+        return bytesIn(server.dataFolder().toFile(), names);
     }
 
     /** Files come and go meanwhile, and one that has gone counts as empty. */
-    private static long diskBytes(File file) {
+    private static long bytesIn(File file, String names) {
         File[] children = file.listFiles();
-        return children == null
-                ? file.length()
-                : Stream.of(children).mapToLong(EndlessDeletesTest::diskBytes).sum();
+        if (children == null) {
+            return file.getName().matches(names) ? file.length() : 0;
+        }
+        return Stream.of(children).mapToLong(child -> bytesIn(child, names)).sum();
     }
 }

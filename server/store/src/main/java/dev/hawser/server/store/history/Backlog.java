@@ -1,7 +1,5 @@
 package dev.hawser.server.store.history;
 
-import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -16,7 +16,6 @@ import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
-import java.io.SyncFailedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

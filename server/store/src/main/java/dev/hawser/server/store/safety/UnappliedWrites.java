@@ -267,7 +267,8 @@ final class UnappliedWrites {
                 }
                 last.setObject(object);
                 if (version != null) {
-                    // Only a key's last write is looked at. A copy for each patch of a large object would fill the heap.
+                    // Only a key's last write is looked at. A copy for each patch of a large object would fill the
+                    // heap.
                     version.setObject(null);
                 }
             }

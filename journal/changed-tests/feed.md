@@ -1,0 +1,17 @@
+# Tests that the feed's fixes changed
+
+## A second reading of earlier changes
+
+| Change | Verdict |
+|---|---|
+| [A disaster waits for a stop](a-disaster-awaits-a-stop.md) | **Looser in one point, and rightly so.** A stop had 5 s by accident, and now has the manual's 18 s. They count from the healing, so a stop that began earlier may pass with more. No oracle, fault or limit on readiness has changed, and a run with no such server draws the same |
+| [A forger stops with its application](a-forger-stops-with-its-application.md) | **As strict.** The judge is the same. Only a forgery that would begin after the workload's end is left out |
+| Drawn shapes have a tiny backlog; the disk can fail one file's sync | **Stricter:** they only add cases |
+| `EndlessDeletesTest` with a history of 32 MB | **It was looser.** Its limit came from the folder's greatest size, which included what the history had beyond 32 MB between two trimmings. It now leaves the history's files out on both sides, as before there were any, and limits those apart |
+
+## Changed since
+
+| Test | Change |
+|---|---|
+| `FeedBurstTest.aHistoryThatHangsOrHasNoRoomIsGivenUpAndCommitsGoOn` | The case without room is unchanged. A history that hangs is no longer given up, so `aHistoryThatHangsLosesNothingAndAnotherReplicaTakesTheLead` demands every commit, the same bound on the heap, and with three replicas progress in 6 s where it allowed 36. A sole replica must now wait |
+| `FeedTest.noCheckpointCutsTheLogAfterASyncOfTheHistoryHasFailed` | It is renamed, and also fails a write |
