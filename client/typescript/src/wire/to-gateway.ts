@@ -5,7 +5,7 @@ import { type HistoryPosition, writePosition } from './history.js';
 import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
-const VERSION = 6;
+const VERSION = 7;
 
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =

@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
-    int VERSION = 6;
+    int VERSION = 7;
 
     /** The most shares that a hello or a request to open may name. */
     int MAX_NAMED_SHARES = 4_096;

@@ -28,7 +28,7 @@ public final class DirectoryFile {
     private static final String UNFINISHED = "directory.writing";
     private static final int MAGIC = 0x48574452;
     /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
-    private static final int FORMAT = 7;
+    private static final int FORMAT = 8;
 
     /** Every later format has only added to this one, so its files are read as they are. */
     private static final int OLDEST_FORMAT = 5;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Greeting(int version, long clusterId, int from, long run, int to, int loop, String address) {
     /** Covers the framing and every message between servers. */
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
     /** Asks only for the answering greeting. */
     static final int RUN_QUERY = -1;
