@@ -10,6 +10,7 @@ import dev.hawser.cli.admin.MergeCommand;
 import dev.hawser.cli.admin.MoveCommand;
 import dev.hawser.cli.admin.ReadOnlyCommand;
 import dev.hawser.cli.admin.RemoveCommand;
+import dev.hawser.cli.admin.RevokeCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
 import dev.hawser.cli.backup.RestoreCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             ServerCommand.class,
             SecurityCommand.class,
+            RevokeCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             RemoveCommand.class,

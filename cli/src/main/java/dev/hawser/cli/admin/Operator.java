@@ -7,6 +7,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.Revocations;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -68,8 +69,12 @@ public final class Operator implements AutoCloseable {
         return ShareListing.fetch(prefix, arguments -> hawser.admin("shares", arguments));
     }
 
+    Revocations revocations() {
+        return Json.read(hawser.admin("revocations", "{}"), Revocations.class);
+    }
+
     /** Gives an order, and returns the cluster's answer. */
-    public String order(String command, Order order) {
+    public String order(String command, Record order) {
         Order.Done done = Json.read(hawser.admin(command, Json.write(order)), Order.Done.class);
         orderedAtVersion = done.directoryVersion();
         return done.message();

@@ -32,6 +32,10 @@ final class StatusText {
         if (status.merge() != null && !status.problems().isEmpty()) {
             text.append("Meanwhile ").append(describe(status.merge())).append("\n");
         }
+        if (!status.awaitingUpgrade().isEmpty()) {
+            text.append("It keeps to version %d until servers %s have been upgraded too.%n"
+                    .formatted(status.version(), status.awaitingUpgrade()));
+        }
         return text.toString()
                 + servers(status)
                 + groups(status)

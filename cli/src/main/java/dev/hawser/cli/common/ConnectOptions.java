@@ -2,6 +2,7 @@ package dev.hawser.cli.common;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
+import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.launch.ClusterFolder;
 import dev.hawser.server.host.config.ServerConfig;
 import java.io.IOException;
@@ -98,9 +99,9 @@ public final class ConnectOptions {
         builder.token(() -> readToken(file));
     }
 
-    private static String readToken(Path file) {
+    public static String readToken(Path file) {
         try {
-            return Files.readString(file).strip();
+            return SavedText.decode(Files.readAllBytes(file)).strip();
         } catch (IOException unreadable) {
             throw new IllegalArgumentException("Cannot read a token from " + file + ": " + unreadable, unreadable);
         }

@@ -165,6 +165,8 @@ class LargeSharesTest {
         return new ClusterStatus(
                 "",
                 0,
+                0,
+                List.of(),
                 1,
                 0,
                 Phase.RESTORING,

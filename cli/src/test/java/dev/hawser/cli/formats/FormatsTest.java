@@ -13,6 +13,7 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
@@ -41,7 +42,7 @@ class FormatsTest {
         var fingerprint = new Fingerprint()
                 .specimensOf("kernel.wire.ToGateway", "kernel.wire.ToProcess", "kernel.objects.LogEntry")
                 .bytes(Specimens.of(Doubt.class).stream().map(Doubt::toObject).toList());
-        assertUnchanged("client", "kernel.wire.ToGateway", "VERSION", fingerprint);
+        assertUnchanged("client", Versions.CLIENT.newest(), fingerprint);
     }
 
     @Test
@@ -55,20 +56,20 @@ class FormatsTest {
                         "server.peers.ToHub",
                         "server.peers.ToLane",
                         "server.peers.ToServer");
-        assertUnchanged("peers", "server.host.mesh.Greeting", "VERSION", fingerprint);
+        assertUnchanged("peers", Versions.CLUSTER.newest(), fingerprint);
     }
 
     /** The directory's file is the first that a server reads, so its version stands for the whole folder. */
     @Test
     void inADataFolder() throws Exception {
         var fingerprint = replicated().specimensOf("replication.wal.LogRecord").bytes(List.of(flush()));
-        assertUnchanged("folder", "server.directory.copy.DirectoryFile", "FORMAT", fingerprint);
+        assertUnchanged("folder", Versions.CLUSTER.newest(), fingerprint);
     }
 
     @Test
     void inABackup() throws Exception {
         var fingerprint = new Fingerprint().specimensOf("cli.backup.Manifest", "cli.backup.Block");
-        assertUnchanged("backup", "cli.backup.BackupFile", "FORMAT", fingerprint);
+        assertUnchanged("backup", version("cli.backup.BackupFile", "FORMAT"), fingerprint);
     }
 
     /** An operator goes by this table to choose how to upgrade, and whether a backup can be taken back. */
@@ -84,9 +85,9 @@ class FormatsTest {
                 .contains("| %s | %d | %d | %d | %d |"
                         .formatted(
                                 release,
-                                version("kernel.wire.ToGateway", "VERSION"),
-                                version("server.host.mesh.Greeting", "VERSION"),
-                                version("server.directory.copy.DirectoryFile", "FORMAT"),
+                                Versions.CLIENT.newest(),
+                                Versions.CLUSTER.newest(),
+                                Versions.CLUSTER.newest(),
                                 version("cli.backup.BackupFile", "FORMAT")));
     }
 
@@ -96,9 +97,7 @@ class FormatsTest {
         return field.getInt(null);
     }
 
-    private static void assertUnchanged(String format, String className, String constant, Fingerprint fingerprint)
-            throws Exception {
-        int version = version(className, constant);
+    private static void assertUnchanged(String format, int version, Fingerprint fingerprint) throws Exception {
         String prefix = format + " " + version + " ";
         List<String> known = Files.readAllLines(VERSIONS).stream()
                 .filter(line -> line.startsWith(prefix))
@@ -108,8 +107,8 @@ class FormatsTest {
                 .isNotEmpty();
         assertThat(known)
                 .withFailMessage(
-                        "The format '%s' has changed. Raise %s.%s. Only if no release has version %d, change its fingerprint in %s to %s",
-                        format, className, constant, version, VERSIONS, fingerprint)
+                        "The format '%s' has changed. Raise its version, as docs/releasing.md says. Only if no release has version %d, change its fingerprint in %s to %s",
+                        format, version, VERSIONS, fingerprint)
                 .containsExactly(prefix + fingerprint);
     }
 

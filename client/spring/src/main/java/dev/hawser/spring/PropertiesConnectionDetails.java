@@ -2,6 +2,7 @@ package dev.hawser.spring;
 
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
+import dev.hawser.kernel.bytes.SavedText;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +33,7 @@ record PropertiesConnectionDetails(HawserProperties properties) implements Hawse
 
     private static String read(File tokenFile) {
         try {
-            return Files.readString(tokenFile.toPath()).strip();
+            return SavedText.decode(Files.readAllBytes(tokenFile.toPath())).strip();
         } catch (IOException unreadable) {
             throw new UncheckedIOException("Cannot read hawser.token-file, " + tokenFile + ".", unreadable);
         }

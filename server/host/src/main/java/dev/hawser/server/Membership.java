@@ -5,6 +5,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Releases;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.SingleFlight;
@@ -30,6 +31,11 @@ final class Membership {
 
     /** Takes each new version of the directory. */
     void learn(Directory directory) {
+        if (directory.releases().version() > world.versions().newest()) {
+            world.halt(
+                    "The cluster has switched to version %d, and server %d speaks %s. Install the other servers' release"
+                            .formatted(directory.releases().version(), self.id(), world.versions()));
+        }
         Layout before = announced;
         Layout layout = directory.layout();
         announced = layout;
@@ -49,16 +55,24 @@ final class Membership {
         }
     }
 
-    /** Registers this server if it is new, or its address, roles or zone have changed. */
+    /** Registers this server if it is new, or its address, roles, zone or release have changed. */
     void keepRegistered() {
-        Layout layout = announced;
-        if (layout != null && !layout.isRemoved(self.id())) {
-            ServerEntry entry = layout.server(self.id());
-            if (entry == null || !entry.member().equals(self)) {
-                registering.run(answer ->
-                        control.client().order(Orders.aboutServer(self.id()), new Command.Register(self), answer));
-            }
+        Directory directory = control.copy().latest();
+        if (directory == null || directory.layout().isRemoved(self.id())) {
+            return;
         }
+        ServerEntry entry = directory.layout().server(self.id());
+        var word = new Releases.Declaration(self.id(), world.versions().newest());
+        if (entry == null || !entry.member().equals(self)) {
+            order(new Command.Register(self));
+        } else if (!directory.releases().with(word, directory.layout()).equals(directory.releases())) {
+            // This also holds once the last server of the old release has been removed.
+            order(new Command.Declare(word));
+        }
+    }
+
+    private void order(Command command) {
+        registering.run(answer -> control.client().order(Orders.aboutServer(self.id()), command, answer));
     }
 
     boolean isMember() {

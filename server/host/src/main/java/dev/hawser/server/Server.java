@@ -83,6 +83,7 @@ public final class Server {
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+    private final World world;
     private final Loop loop;
     private final Control control;
     private final ClusterClock clock;
@@ -120,6 +121,7 @@ public final class Server {
 
     private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         settings.requireInOrder();
+        this.world = world;
         Member self = settings.self();
         heap = new Heap(
                 settings.heapBytes(), self.gateway(), settings.replication().heapBytesPerReplica());
@@ -245,7 +247,7 @@ public final class Server {
      */
     public static Server start(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
         var file = new DirectoryFile(world.disk());
-        Directory saved = file.load();
+        Directory saved = file.load(world.versions().newest());
         if (saved != null) {
             PastForces.requireFinished(world.disk().list(), saved);
         }
@@ -514,6 +516,7 @@ public final class Server {
                                 keepsTime,
                                 gateway != null && gateway.lacksMajority(),
                                 memoryShortage,
+                                world.certificateProblem(),
                                 awaited,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),

@@ -15,6 +15,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
@@ -100,6 +101,18 @@ final class ServerCatalog implements Catalog {
     public @Nullable Layout layout() {
         Directory directory = control.copy().latest();
         return directory == null ? null : directory.layout();
+    }
+
+    @Override
+    public int clusterVersion() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.releases().version();
+    }
+
+    @Override
+    public Revocations revocations() {
+        Directory directory = control.copy().latest();
+        return directory == null ? Revocations.NONE : directory.revocations();
     }
 
     @Override

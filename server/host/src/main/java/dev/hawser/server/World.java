@@ -1,6 +1,7 @@
 package dev.hawser.server;
 
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Usage;
@@ -24,6 +25,21 @@ public interface World {
 
     /** Tells the mesh where a server is. Any loop may call it. */
     void locate(int server, String address);
+
+    /** Returns the cluster's versions that this server's release speaks. */
+    default Versions versions() {
+        return Versions.CLUSTER;
+    }
+
+    /** Ends the server at once, for a reason that an operator must mend. Any loop may call it. */
+    default void halt(String reason) {
+        throw new IllegalStateException(reason);
+    }
+
+    /** Returns what is wrong with the server's certificate, or the empty string. Any loop may call it. */
+    default String certificateProblem() {
+        return "";
+    }
 
     /** Returns where measurements go as they are made. */
     default Meters meters() {

@@ -10,6 +10,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.security.TokenClaims;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A folder of certificates and keys for trying security out: an authority, a servers' certificate, a token signer. */
@@ -80,12 +82,14 @@ public record TrialSecurity(Path folder) {
 
     /** Signs a token. A grant is a right and a pattern of share names, such as {@code write:yard/*}. */
     public String token(String subject, Duration life, String... grants) {
-        Stream.of(grants).forEach(TokenClaims::parseGrant);
+        Stream.of(grants).forEach(Grant::parse);
         try {
             ECKey signer = ECKey.parse(Files.readString(signerFile()));
             var claims = new JWTClaimsSet.Builder()
                     .subject(subject)
                     .audience(SecurityConfig.DEFAULT_AUDIENCE)
+                    .issueTime(Date.from(Instant.now()))
+                    .jwtID(UUID.randomUUID().toString())
                     .expirationTime(Date.from(Instant.now().plus(life)))
                     .claim(TokenClaims.GRANTS, List.of(grants))
                     .build();

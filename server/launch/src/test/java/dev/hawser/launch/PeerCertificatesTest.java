@@ -3,6 +3,7 @@ package dev.hawser.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Preamble;
@@ -136,8 +137,9 @@ class PeerCertificatesTest {
     private String greet(Socket socket) throws IOException {
         socket.connect(Addresses.resolve(address));
         var greeting =
-                ByteBuffer.allocate(47).putInt(Preamble.PEER.magic()).putInt(35).putInt(-1);
-        greeting.putInt(6)
+                ByteBuffer.allocate(51).putInt(Preamble.PEER.magic()).putInt(39).putInt(-1);
+        greeting.putInt(Versions.CLUSTER.oldest())
+                .putInt(Versions.CLUSTER.newest())
                 .putLong(0)
                 .putInt(2)
                 .putLong(7)

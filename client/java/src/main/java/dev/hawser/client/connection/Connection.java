@@ -9,6 +9,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -144,8 +145,8 @@ public final class Connection {
         return cluster;
     }
 
-    public ToGateway.Hello withBookmarks(ToGateway.Hello hello) {
-        return hello.with(bookmarks.all());
+    public ToGateway.Hello completed(ToGateway.Hello hello) {
+        return hello.with(bookmarks.all()).speakingUpTo(Versions.CLIENT.newest());
     }
 
     /** Returns false if the shortcut must be given up, as it may bring another history than the main session. */
@@ -275,7 +276,7 @@ public final class Connection {
     Session dial(String address, ToGateway.Hello hello, int patienceTicks, Session.Listener owner) {
         int welcomeTicks = patienceTicks
                 + tuning.dialTicks(probes.roundTripMicros(), addresses().wasLastUnanswered());
-        return new Session(loop, dialer, address, withBookmarks(hello), welcomeTicks, tuning.deadTicks(), owner);
+        return new Session(loop, dialer, address, completed(hello), welcomeTicks, tuning.deadTicks(), owner);
     }
 
     private void dial() {

@@ -15,7 +15,11 @@ import java.util.function.Function;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 public sealed interface ToGateway extends Message {
-    int VERSION = 7;
+    /** The oldest version that this release speaks. */
+    int VERSION = Versions.CLIENT.oldest();
+
+    /** A hello is sent before a version has been agreed, so its layout never changes again. */
+    int FIRST_WITH_THIS_HELLO = 7;
 
     /** The most shares that a hello or a request to open may name. */
     int MAX_NAMED_SHARES = 4_096;
@@ -23,11 +27,13 @@ public sealed interface ToGateway extends Message {
     /**
      * Starts a session.
      *
+     * @param version the oldest version that the process speaks
      * @param cluster the cluster that the process has talked to before, or 0
      * @param view the process's view, below which no frame may take it
      * @param shares the shares of which it holds a copy at that view
      * @param bookmarks for each group, the furthest that any gateway has sent it
      * @param resumePoints where the downloads stand that it could not finish
+     * @param newestVersion the newest that it speaks
      */
     record Hello(
             int version,
@@ -37,7 +43,8 @@ public sealed interface ToGateway extends Message {
             List<Integer> shares,
             Role role,
             List<SignedBookmark> bookmarks,
-            List<ResumePoint> resumePoints)
+            List<ResumePoint> resumePoints,
+            int newestVersion)
             implements ToGateway {
         /** What the session is for. Each role has its own kind of message. */
         public enum Role {
@@ -59,19 +66,24 @@ public sealed interface ToGateway extends Message {
         }
 
         public Hello(int version, long cluster, String token, long view, List<Integer> shares, Role role) {
-            this(version, cluster, token, view, shares, role, List.of(), List.of());
+            this(version, cluster, token, view, shares, role, List.of(), List.of(), version);
         }
 
         public Hello as(Role other) {
-            return new Hello(version, cluster, token, view, shares, other, bookmarks, resumePoints);
+            return new Hello(version, cluster, token, view, shares, other, bookmarks, resumePoints, newestVersion);
         }
 
         public Hello with(List<SignedBookmark> seen) {
-            return new Hello(version, cluster, token, view, shares, role, seen, resumePoints);
+            return new Hello(version, cluster, token, view, shares, role, seen, resumePoints, newestVersion);
         }
 
         public Hello resuming(List<ResumePoint> points) {
-            return new Hello(version, cluster, token, view, shares, role, bookmarks, points);
+            return new Hello(version, cluster, token, view, shares, role, bookmarks, points, newestVersion);
+        }
+
+        public Hello speakingUpTo(int newest) {
+            return new Hello(
+                    version, cluster, token, view, shares, role, bookmarks, resumePoints, Math.max(version, newest));
         }
 
         public boolean operator() {
@@ -80,6 +92,9 @@ public sealed interface ToGateway extends Message {
 
         @Override
         public void write(ByteWriter out) {
+            if (newestVersion > version) {
+                out.writeByte(120).writeVarint(newestVersion);
+            }
             if (!bookmarks.isEmpty()) {
                 out.writeByte(41).writeList(bookmarks, SignedBookmark::write);
             }
@@ -486,6 +501,7 @@ public sealed interface ToGateway extends Message {
             case 1, 12, 13, 42 -> readHello(kind, in);
             case 40 -> new Bookmarks(SignedBookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
+            case 120 -> readHelloWithVersions(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
@@ -533,6 +549,12 @@ public sealed interface ToGateway extends Message {
         };
     }
 
+    private static Hello readHelloWithVersions(ByteReader in) {
+        int newest = in.readInt();
+        int kind = in.readByte();
+        return (kind == 41 ? readHelloWithBookmarks(in) : readHello(kind, in)).speakingUpTo(newest);
+    }
+
     private static Hello readHelloWithBookmarks(ByteReader in) {
         List<SignedBookmark> bookmarks = SignedBookmark.readList(in);
         return readHello(in.readByte(), in).with(bookmarks);
@@ -566,7 +588,7 @@ public sealed interface ToGateway extends Message {
 
     private static Hello readHello(ByteReader in) {
         int version = in.readInt();
-        if (version != VERSION) {
+        if (version < FIRST_WITH_THIS_HELLO || version > Versions.CLIENT.newest()) {
             // The rest may have any layout, and the sender deserves to hear that its version is the trouble.
             return new Hello(version, 0, "", 0, List.of());
         }

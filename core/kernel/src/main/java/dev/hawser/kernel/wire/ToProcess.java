@@ -22,20 +22,32 @@ public sealed interface ToProcess extends Message {
      * @param time a time that some group has logged lately, for births
      * @param gateways the addresses of the cluster's gateways
      * @param commitLimit as in {@link CommitLimit}
+     * @param version the session's version, or 0 if that is the oldest that the hello has named
      */
-    record Welcome(long cluster, long owner, long time, List<String> gateways, int commitLimit) implements ToProcess {
+    record Welcome(long cluster, long owner, long time, List<String> gateways, int commitLimit, int version)
+            implements ToProcess {
         public Welcome(long cluster, long owner, long time, List<String> gateways) {
-            this(cluster, owner, time, gateways, Attempt.MAX_BYTES);
+            this(cluster, owner, time, gateways, Attempt.MAX_BYTES, 0);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(1)
+            (version == 0 ? out.writeByte(1) : out.writeByte(120).writeVarint(version))
                     .writeLong(cluster)
                     .writeVarint(owner)
                     .writeVarint(time)
                     .writeStrings(gateways)
                     .writeVarint(commitLimit);
+        }
+
+        private static Welcome read(int version, ByteReader in) {
+            return new Welcome(
+                    in.readLong(),
+                    in.readVarint(),
+                    in.readVarint(),
+                    in.readList(ByteReader::readString),
+                    in.readInt(),
+                    version);
         }
     }
 
@@ -431,13 +443,8 @@ public sealed interface ToProcess extends Message {
     static ToProcess read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1 ->
-                new Welcome(
-                        in.readLong(),
-                        in.readVarint(),
-                        in.readVarint(),
-                        in.readList(ByteReader::readString),
-                        in.readInt());
+            case 1 -> Welcome.read(0, in);
+            case 120 -> Welcome.read(in.readInt(), in);
             case 71 -> new CommitLimit(in.readInt());
             case 2 -> new Goodbye(Problem.read(in));
             case 3 -> new Failed(in.readInt(), Problem.read(in));

@@ -29,6 +29,11 @@ public interface Catalog extends Roster {
     @Nullable
     Secret secret();
 
+    /** Returns the version in which servers write, or 0 while this server has no copy of the directory. See {@link Releases}. */
+    int clusterVersion();
+
+    Revocations revocations();
+
     /** See {@link Provenance#outcomesFrom}. It is 0 unless the cluster was restored from a backup, or recovered with a loss. */
     long outcomesFrom();
 

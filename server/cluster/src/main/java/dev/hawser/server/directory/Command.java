@@ -227,6 +227,35 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Notes which version a server's release speaks. The last such word of an upgrade switches the cluster. */
+    record Declare(Releases.Declaration word) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            return state.with(directory.with(directory.releases().with(word, state.layout())));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            word.write(out.writeByte(120));
+        }
+    }
+
+    /** Revokes tokens, and forgets the revocations that have expired by a time in seconds since 1970. */
+    record Revoke(Revocation revocation, long expiredBy) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            return state.with(directory.with(directory.revocations().with(revocation, expiredBy)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            revocation.write(out.writeByte(121));
+            out.writeLong(expiredBy);
+        }
+    }
+
     /** Drains a server, removes it, or takes either back. */
     record SetStanding(int server, Standing standing) implements Command {
         @Override
@@ -716,6 +745,8 @@ public sealed interface Command extends Message {
                         in.readList(ByteReader::readString),
                         in.readList(ByteReader::readVarint),
                         in.readList(ByteReader::readInt));
+            case 120 -> new Declare(Releases.Declaration.read(in));
+            case 121 -> new Revoke(Revocation.read(in), in.readLong());
             case 4 -> new Register(Member.read(in));
             case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
             case 6 -> new GrowTo(in.readInt());

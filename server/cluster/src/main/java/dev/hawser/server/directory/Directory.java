@@ -4,6 +4,8 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.wire.Versions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,9 @@ public record Directory(
         Provenance provenance,
         Layout layout,
         Shares shares,
-        ReadOnly readOnly) {
+        ReadOnly readOnly,
+        Releases releases,
+        Revocations revocations) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -43,7 +47,9 @@ public record Directory(
                 provenance,
                 Layout.founded(founding),
                 Shares.NONE,
-                ReadOnly.NEVER);
+                ReadOnly.NEVER,
+                new Releases(Versions.CLUSTER.newest(), List.of()),
+                Revocations.NONE);
     }
 
     /**
@@ -60,13 +66,24 @@ public record Directory(
     }
 
     Directory with(History next) {
-        return new Directory(cluster, secret, placement, next, provenance, layout, shares, readOnly);
+        return new Directory(
+                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations);
     }
 
     Directory with(Provenance next) {
         return next.equals(provenance)
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), next, layout, shares, readOnly);
+                : new Directory(
+                        cluster,
+                        secret,
+                        placement,
+                        history.next(),
+                        next,
+                        layout,
+                        shares,
+                        readOnly,
+                        releases,
+                        revocations);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -79,17 +96,48 @@ public record Directory(
     Directory with(Layout next) {
         return next.equals(layout)
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), provenance, next, shares, readOnly);
+                : new Directory(
+                        cluster,
+                        secret,
+                        placement,
+                        history.next(),
+                        provenance,
+                        next,
+                        shares,
+                        readOnly,
+                        releases,
+                        revocations);
     }
 
     Directory with(Shares next) {
         return next.revision() == shares.revision()
                 ? this
-                : new Directory(cluster, secret, placement, history.next(), provenance, layout, next, readOnly);
+                : new Directory(
+                        cluster,
+                        secret,
+                        placement,
+                        history.next(),
+                        provenance,
+                        layout,
+                        next,
+                        readOnly,
+                        releases,
+                        revocations);
     }
 
     Directory with(ReadOnly next) {
-        return new Directory(cluster, secret, placement, history.next(), provenance, layout, shares, next);
+        return new Directory(
+                cluster, secret, placement, history.next(), provenance, layout, shares, next, releases, revocations);
+    }
+
+    Directory with(Releases next) {
+        return new Directory(
+                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, next, revocations);
+    }
+
+    Directory with(Revocations next) {
+        return new Directory(
+                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, releases, next);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
@@ -104,6 +152,8 @@ public record Directory(
         layout.storeSet().write(out);
         readOnly.write(out);
         layout.merges().write(out);
+        releases.write(out);
+        revocations.write(out);
         return out.toSlice();
     }
 
@@ -128,10 +178,26 @@ public record Directory(
         ReadOnly readOnly = in.hasMore() ? ReadOnly.read(in) : ReadOnly.NEVER;
         // Those of format 6 end here.
         layout = in.hasMore() ? layout.with(Merges.read(in)) : layout;
-        in.expectEnd();
+        // Those of format 7 end here.
+        Releases releases = in.hasMore() ? Releases.read(in) : Releases.FIRST;
+        Revocations revocations = in.hasMore() ? Revocations.read(in) : Revocations.NONE;
+        // A later version may have more, and its number must still arrive, as it stops this server.
+        if (releases.version() <= Versions.CLUSTER.newest()) {
+            in.expectEnd();
+        }
         return shares == null
                 ? null
-                : new Directory(cluster, secret, placement, history, provenance, layout, shares, readOnly);
+                : new Directory(
+                        cluster,
+                        secret,
+                        placement,
+                        history,
+                        provenance,
+                        layout,
+                        shares,
+                        readOnly,
+                        releases,
+                        revocations);
     }
 
     public void write(ByteWriter out) {

@@ -116,7 +116,9 @@ public final class OfflineDirectory implements SealedLog.Player {
                 new Provenance(Provenance.Phase.SERVING, before.provenance().backup(), startTime, succession),
                 layout(before.layout(), founding, floors),
                 before.shares(),
-                before.readOnly());
+                before.readOnly(),
+                new Releases(before.releases().version(), List.of()),
+                before.revocations());
         return new DirectoryState(directory, closedShares == null ? old.fencedThrough() : startTime, old.orders());
     }
 

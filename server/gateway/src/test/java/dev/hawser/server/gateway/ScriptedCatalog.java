@@ -4,11 +4,13 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ReadOnly;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
@@ -157,6 +159,16 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public @Nullable Layout layout() {
         return null;
+    }
+
+    @Override
+    public int clusterVersion() {
+        return Versions.CLUSTER.newest();
+    }
+
+    @Override
+    public Revocations revocations() {
+        return Revocations.NONE;
     }
 
     @Override

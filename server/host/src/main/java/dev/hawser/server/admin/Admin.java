@@ -13,6 +13,7 @@ import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.placement.Control;
@@ -20,6 +21,7 @@ import dev.hawser.server.placement.Rooms;
 import dev.hawser.server.safety.Findings;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
@@ -44,10 +46,25 @@ public final class Admin {
         Answer<Object> inJson = answer.after(result -> slowLoop.execute(() -> answer.accept(Json.write(result))));
         slowLoop.execute(() -> refusing(answer, () -> {
             Refusal.unless(arguments.length() <= MAX_ARGUMENT_CHARS, "the arguments are too long");
-            Order order = Json.read(arguments.isBlank() ? "{}" : arguments, Order.class);
-            control.loop()
-                    .execute(() -> refusing(answer, () -> dispatch(command, order, new Call(confirmation, inJson))));
+            Runnable task = parse(command, arguments.isBlank() ? "{}" : arguments, new Call(confirmation, inJson));
+            control.loop().execute(() -> refusing(answer, task));
         }));
+    }
+
+    private Runnable parse(String command, String arguments, Call call) {
+        if (command.equals("revoke")) {
+            Revocation revocation = Json.read(arguments, Revocation.class);
+            Refusal.unless(revocation.kind() != null && revocation.value() != null, "say what to revoke");
+            return () -> revoke(revocation, call);
+        }
+        Order order = Json.read(arguments, Order.class);
+        return () -> dispatch(command, order, call);
+    }
+
+    /** A revocation outlasts its token by a day, as each server judges an expiry by its own clock. */
+    private void revoke(Revocation revocation, Call call) {
+        long now = TimeUnit.MICROSECONDS.toSeconds(control.loop().wallMicros());
+        submit(new Command.Revoke(revocation, now - TimeUnit.DAYS.toSeconds(1)), "revoked", call);
     }
 
     private void dispatch(String command, Order order, Call call) {
@@ -75,6 +92,7 @@ public final class Admin {
                                 Objects.toString(order.prefix(), ""),
                                 order.share(),
                                 control.paths()))));
+            case "revocations" -> control.client().refresh(answer.after(latest -> answer.accept(latest.revocations())));
             case "hold-shares" ->
                 control.client()
                         .submit(

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The answer to the {@code status} command.
  *
  * @param cluster the cluster's id, in hexadecimal
+ * @param version the version in which the servers write
+ * @param awaitingUpgrade during an upgrade, the servers that still have the old release
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
  * @param merge null unless the groups are being merged
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
         String cluster,
         long directoryVersion,
+        int version,
+        List<Integer> awaitingUpgrade,
         int replicas,
         int shares,
         Provenance.Phase phase,

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsTime whether it answers time rounds, if the set of stores counts on it
  * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
+ * @param certificateProblem empty unless its certificate has expired, or its new files cannot be used
  * @param gateway null if it is no gateway
  */
 public record ServerReport(
@@ -31,6 +32,7 @@ public record ServerReport(
         boolean keepsTime,
         boolean lacksMajority,
         @Nullable String memoryShortage,
+        String certificateProblem,
         AwaitedWitnesses witnesses,
         Heap.Report heap,
         List<ReplicaReport> replicas,

@@ -79,6 +79,8 @@ final class StatusDigest {
         return new ClusterStatus(
                 Directory.nameOf(directory.cluster()),
                 directory.version(),
+                directory.releases().version(),
+                directory.releases().awaitingUpgrade(layout),
                 layout.replicas(),
                 directory.shares().count(),
                 directory.provenance().phase(),
@@ -213,6 +215,10 @@ final class StatusDigest {
                         ("server %d has started, and elects no leader until %d of servers %s have said whether its volume"
                                         + " was rolled back. Start them, or if they are gone for good and a group is down, run 'hawser recover'")
                                 .formatted(server.id(), witnesses.count(), witnesses.stores()));
+            }
+            if (reply != null && !reply.report().certificateProblem().isEmpty()) {
+                problems.add(
+                        "server %d: %s".formatted(server.id(), reply.report().certificateProblem()));
             }
             if (reply != null && reply.report().memoryShortage() != null) {
                 problems.add(reply.report().memoryShortage());

@@ -97,14 +97,14 @@ public final class HostedServer {
                 new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server::roomForArrivals);
         Port port = keep(opened, new Port(config, world.networkLoop(), services));
         if (tls != null) {
-            warnOfExpiry(tls.expiry(), world.networkLoop());
+            warnOfExpiry(tls, world.networkLoop());
         }
         if (config.monitor() != null && meters != null) {
             var metrics =
                     new ServerMetrics(server, meters, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
             if (tls != null) {
-                metrics.showCertificate(tls.expiry());
+                metrics.showCertificate(tls::expiry);
             }
             keep(
                     opened,
@@ -112,8 +112,8 @@ public final class HostedServer {
                             config.monitor(),
                             metrics::scrape,
                             world::isResponsive,
-                            server::isReady,
-                            server::timeProblem));
+                            () -> server.isReady() && (tls == null || !tls.hasExpired()),
+                            () -> tls != null && tls.hasExpired() ? tls.problem() : server.timeProblem()));
         }
         return server;
     }
@@ -135,13 +135,14 @@ public final class HostedServer {
         }
     }
 
-    private static void warnOfExpiry(Instant expiry, NettyLoop loop) {
+    private static void warnOfExpiry(ServerTls tls, NettyLoop loop) {
+        Instant expiry = tls.expiry();
         if (Instant.now().plus(CERTIFICATE_NOTICE).isAfter(expiry)) {
             LOG.warn(
                     "This server's certificate expires at {}, and nobody can connect after that. Renew it: see docs/security.md",
                     expiry);
         }
-        loop.schedule(Micros.of(Duration.ofDays(1)), () -> warnOfExpiry(expiry, loop));
+        loop.schedule(Micros.of(Duration.ofDays(1)), () -> warnOfExpiry(tls, loop));
     }
 
     private static ServerSettings settings(ServerConfig config) {

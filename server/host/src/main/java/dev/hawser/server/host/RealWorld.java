@@ -12,6 +12,7 @@ import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.monitor.TimedDisk;
 import dev.hawser.server.host.security.ServerTls;
@@ -41,11 +42,13 @@ final class RealWorld implements World, AutoCloseable {
     private final Map<String, NettyLoop> loops = new LinkedHashMap<>();
     private final NettyLoop networkLoop;
     private final NettyMesh mesh;
+    private final @Nullable ServerTls tls;
 
     RealWorld(ServerConfig config, Disk disk, Meters meters, @Nullable ServerTls tls, Consumer<Throwable> onFailure) {
         this.server = config.id();
         this.disk = new TimedDisk(disk, meters);
         this.meters = meters;
+        this.tls = tls;
         this.onFailure = onFailure;
         this.networkLoop = newLoop("network");
         this.mesh = new NettyMesh(config, networkLoop, tls);
@@ -110,6 +113,16 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public void locate(int server, String address) {
         mesh.locate(server, address);
+    }
+
+    @Override
+    public void halt(String reason) {
+        throw new StartupException(reason);
+    }
+
+    @Override
+    public String certificateProblem() {
+        return tls == null ? "" : tls.problem();
     }
 
     @Override

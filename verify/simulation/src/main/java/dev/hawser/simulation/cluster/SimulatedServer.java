@@ -2,6 +2,7 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.Server;
@@ -42,6 +43,7 @@ public final class SimulatedServer {
     private @Nullable Server running;
     private double clockRate = 1;
     private long timeOfDayErrorMicros;
+    private Versions versions = Versions.CLUSTER;
     private long heapBytes = Long.MAX_VALUE;
     private HistorySettings history = HistorySettings.DEFAULT;
 
@@ -134,6 +136,11 @@ public final class SimulatedServer {
     /** Takes effect at the next start. */
     public void setHistory(HistorySettings history) {
         this.history = history;
+    }
+
+    /** Installs a release that speaks these versions. It takes effect at the next start. */
+    public void install(Versions release) {
+        versions = release;
     }
 
     /** Starts the server, unless it is up or retired. */
@@ -234,6 +241,7 @@ public final class SimulatedServer {
         private final SimulatedProcess owner;
         private final Mesh mesh;
         private final Disk mounted;
+        private final Versions release = versions;
         private final long meantFor = cluster.id();
 
         ServerWorld(SimulatedProcess owner, Mesh mesh, Disk mounted) {
@@ -281,6 +289,17 @@ public final class SimulatedServer {
         public void locate(int server, String address) {
             Violation.require(
                     address.startsWith(hostOf(server) + ':'), () -> "server " + server + " is not at " + address);
+        }
+
+        @Override
+        public Versions versions() {
+            return release;
+        }
+
+        @Override
+        public void halt(String reason) {
+            note("halts: " + reason);
+            owner.kill();
         }
 
         @Override

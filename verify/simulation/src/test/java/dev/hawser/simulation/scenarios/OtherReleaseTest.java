@@ -21,8 +21,9 @@ class OtherReleaseTest {
     private final Writers crowd = new Writers(story, 4);
 
     @ParameterizedTest
-    @ValueSource(ints = {ToGateway.VERSION - 1, ToGateway.VERSION + 1})
-    void itIsToldBothVersionsAndNobodyElseNotices(int version) {
+    @ValueSource(ints = {-1, 1})
+    void itIsToldBothVersionsAndNobodyElseNotices(int distance) {
+        int version = ToGateway.VERSION + distance;
         crowd.repeat("work", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
         story.passMillis(200);
 
@@ -32,7 +33,7 @@ class OtherReleaseTest {
 
         assertThat(answer).isInstanceOfSatisfying(ToProcess.Goodbye.class, goodbye -> {
             assertThat(goodbye.problem().code()).isEqualTo(Problem.Code.WRONG_VERSION);
-            assertThat(goodbye.problem().text()).contains("version " + version, "gateway " + ToGateway.VERSION);
+            assertThat(goodbye.problem().text()).contains("version " + version, "gateway version " + ToGateway.VERSION);
         });
         assertThat(crowd.longestWaitMillis()).isLessThan(100);
     }

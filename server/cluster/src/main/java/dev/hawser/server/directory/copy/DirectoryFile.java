@@ -2,6 +2,7 @@ package dev.hawser.server.directory.copy;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.directory.Directory;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * "HWDR" | format (4 bytes) | CRC-32C of the rest (4) | the directory
  * </pre>
+ *
+ * <p>The format is the cluster's version. It stands for the whole data folder, as this file is the first that a server reads.
  */
 public final class DirectoryFile {
 
@@ -27,8 +30,6 @@ public final class DirectoryFile {
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
     private static final String UNFINISHED = "directory.writing";
     private static final int MAGIC = 0x48574452;
-    /** Stands for the formats of the whole data folder, as this file is the first that a server reads. */
-    private static final int FORMAT = 8;
 
     /** Every later format has only added to this one, so its files are read as they are. */
     private static final int OLDEST_FORMAT = 5;
@@ -61,10 +62,15 @@ public final class DirectoryFile {
 
     /** Returns the newest copy that is whole, or null if there is none. */
     public @Nullable Directory load() throws IOException {
+        return load(Versions.CLUSTER.newest());
+    }
+
+    /** Does the same for a release that reads no format above this one. */
+    public @Nullable Directory load(int newestFormat) throws IOException {
         Directory newest = null;
         List<String> present = disk.list();
         for (String name : NAMES) {
-            Directory found = present.contains(name) ? load(name) : null;
+            Directory found = present.contains(name) ? load(name, newestFormat) : null;
             if (found != null && (newest == null || found.version() > newest.version())) {
                 newest = found;
             }
@@ -73,13 +79,15 @@ public final class DirectoryFile {
     }
 
     /**
-     * Gives the folder this release's format, if {@link #load} has met an older one. It must come before any other write, so that an
+     * Gives the folder its cluster's version, if {@link #load} has met an older one. It must come before any other write, so that an
      * older release refuses the folder and never misreads it. Each step replaces one whole file, so it can be interrupted and repeated.
      */
     public void raiseFormat(Directory loaded) throws IOException {
         if (hasLoadedOlderFormat) {
             save(loaded);
-            LOG.info("The data folder now has format {}, which earlier releases cannot open", FORMAT);
+            LOG.info(
+                    "The data folder now has format {}, which earlier releases cannot open",
+                    loaded.releases().version());
         }
     }
 
@@ -92,7 +100,7 @@ public final class DirectoryFile {
         var body = new ByteWriter();
         directory.write(body);
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
-        bytes.putInt(MAGIC).putInt(FORMAT).putInt(0).put(body.toArray());
+        bytes.putInt(MAGIC).putInt(directory.releases().version()).putInt(0).put(body.toArray());
         bytes.putInt(8, checksum(bytes));
         for (String name : NAMES) {
             try (Disk.File file = disk.open(UNFINISHED)) {
@@ -105,7 +113,7 @@ public final class DirectoryFile {
         disk.syncFolder();
     }
 
-    private @Nullable Directory load(String name) throws IOException {
+    private @Nullable Directory load(String name, int newestFormat) throws IOException {
         ByteBuffer bytes;
         try (Disk.File file = disk.open(name)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
@@ -116,7 +124,7 @@ public final class DirectoryFile {
             return null;
         }
         int format = bytes.getInt(4);
-        if (format < OLDEST_FORMAT || format > FORMAT) {
+        if (format < OLDEST_FORMAT || format > newestFormat) {
             throw new IOException(
                     ("the file %s has format %d, and this release reads formats %d to %d. Start the release that wrote it%s: see"
                                     + " 'Upgrading' in docs/operations.md")
@@ -124,11 +132,12 @@ public final class DirectoryFile {
                                     name,
                                     format,
                                     OLDEST_FORMAT,
-                                    FORMAT,
-                                    format > FORMAT ? "" : ", and carry the data over by backup and restore"));
+                                    newestFormat,
+                                    format > newestFormat ? "" : ", and carry the data over by backup and restore"));
         }
-        hasLoadedOlderFormat |= format < FORMAT;
-        return Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
+        Directory read = Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
+        hasLoadedOlderFormat |= format < read.releases().version();
+        return read;
     }
 
     /** Covers the format too, so that damage there is not taken for another release's file. */

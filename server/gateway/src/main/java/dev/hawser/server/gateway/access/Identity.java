@@ -11,7 +11,7 @@ import java.util.List;
  *     of one name
  * @param validForMicros how long the token lasts from the moment of the check, or {@link #FOREVER}
  */
-public record Identity(String name, long owner, long validForMicros, List<Grant> grants) {
+public record Identity(String name, long owner, long validForMicros, List<Grant> grants, Credential credential) {
     public static final long FOREVER = Long.MAX_VALUE;
 
     /** Everybody's identity in a cluster without access control. */
@@ -20,6 +20,10 @@ public record Identity(String name, long owner, long validForMicros, List<Grant>
 
     public Identity {
         grants = List.copyOf(grants);
+    }
+
+    public Identity(String name, long owner, long validForMicros, List<Grant> grants) {
+        this(name, owner, validForMicros, grants, Credential.IRREVOCABLE);
     }
 
     /**

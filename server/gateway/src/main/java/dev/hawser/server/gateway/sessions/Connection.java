@@ -12,6 +12,7 @@ import dev.hawser.kernel.wire.ToGateway.Hello;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Goodbye;
 import dev.hawser.kernel.wire.ToProcess.Welcome;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
@@ -208,11 +209,15 @@ final class Connection implements Link.Listener {
     }
 
     private @Nullable Problem problemWith(Hello hello) {
-        if (hello.version() != ToGateway.VERSION) {
+        var offered = new Versions(hello.version(), hello.newestVersion());
+        if (!offered.overlaps(Versions.CLIENT)) {
             return new Problem(
                     Code.WRONG_VERSION,
-                    "the client speaks protocol version %d, and the gateway %d: use the client library of the servers' release"
-                            .formatted(hello.version(), ToGateway.VERSION));
+                    "the client speaks protocol %s, and the gateway %s: use the client library of the servers' release"
+                            .formatted(offered, Versions.CLIENT));
+        }
+        if (!offered.overlaps(spokenVersions())) {
+            return new Problem(Code.TRY_ELSEWHERE, "this client can be served once all servers have been upgraded");
         }
         // A process trusts any welcome. A gateway is closed until it knows its cluster, so that is asked first.
         Problem closedBecause = services.reception().whyClosed();
@@ -233,6 +238,13 @@ final class Connection implements Link.Listener {
             return new Problem(Code.INVALID, "the view lies far in the future, or has too many shares");
         }
         return null;
+    }
+
+    /** A newer version may need something of other servers, so it waits until the cluster has switched. */
+    private Versions spokenVersions() {
+        return services.catalog().clusterVersion() < Versions.CLUSTER.newest()
+                ? new Versions(ToGateway.VERSION, ToGateway.VERSION)
+                : Versions.CLIENT;
     }
 
     /** An operator must be able to ask for the status, which says what is wrong. */
@@ -305,12 +317,14 @@ final class Connection implements Link.Listener {
                 services.replies(), holder, () -> services.routes().loop().execute(() -> dismiss(UNREAD))));
         gatewaysTold = catalog.gateways();
         commitLimitTold = services.fullHeaps().commitLimit();
+        int version = Math.min(hello.newestVersion(), spokenVersions().newest());
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
                 services.routes().hub().loggedTime(),
                 gatewaysTold,
-                commitLimitTold));
+                commitLimitTold,
+                version > hello.version() ? version : 0));
         session = new Session(number, services, outlet, address, identity, hello, shares, room, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();
@@ -385,7 +399,7 @@ final class Connection implements Link.Listener {
             if (lackOfRoom != null) {
                 dismiss(lackOfRoom);
             }
-            session.checkExpiry();
+            session.checkToken();
         }
     }
 

@@ -25,6 +25,7 @@ import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a lane's sessions work with. */
 record Services(
@@ -60,12 +61,23 @@ record Services(
         authenticator.renew(token, onLoop(answer));
     }
 
+    /** Returns why the identity's token no longer counts, or null. Any thread may ask. */
+    @Nullable
+    Problem withdrawalOf(Identity identity) {
+        return identity.credential().withdrawal(catalog.revocations());
+    }
+
     private Authenticator.Answer onLoop(Answer<Identity> answer) {
         Answer<Identity> onLoop = answer.on(routes.loop());
         return new Authenticator.Answer() {
             @Override
             public void accept(Identity identity) {
-                onLoop.accept(identity);
+                Problem withdrawal = withdrawalOf(identity);
+                if (withdrawal == null) {
+                    onLoop.accept(identity);
+                } else {
+                    onLoop.fail(withdrawal);
+                }
             }
 
             @Override

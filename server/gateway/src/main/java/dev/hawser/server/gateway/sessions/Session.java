@@ -250,8 +250,11 @@ final class Session implements Caller {
         frames.stir();
     }
 
-    void checkExpiry() {
-        if (identity.validForMicros() != Identity.FOREVER
+    void checkToken() {
+        Problem withdrawal = services.withdrawalOf(identity);
+        if (withdrawal != null) {
+            dismiss.accept(withdrawal);
+        } else if (identity.validForMicros() != Identity.FOREVER
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
             dismiss.accept(new Problem(Code.UNAUTHENTICATED, "the token has expired"));
         }

@@ -21,7 +21,8 @@ public record SecurityConfig(
         Path authority,
         URI tokenKeys,
         @Nullable String tokenIssuer,
-        String tokenAudience) {
+        String tokenAudience,
+        Roles roles) {
     public static final String DEFAULT_AUDIENCE = "hawser";
 
     private static final String CERTIFICATE = "security.certificate";
@@ -58,7 +59,8 @@ public record SecurityConfig(
                 requiredFile(settings, AUTHORITY),
                 keyFile.or(() -> keyAddress).orElse(URI.create("")),
                 settings.text(ISSUER).orElse(null),
-                settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE));
+                settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE),
+                Roles.from(settings));
     }
 
     private static Path requiredFile(Settings settings, String key) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.config;
 
+import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.net.channel.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class Settings {
     private void read(Path file) {
         TomlParseResult toml;
         try {
-            toml = Toml.parse(file);
+            toml = Toml.parse(SavedText.decode(Files.readAllBytes(file)));
         } catch (IOException unreadable) {
             throw new StartupException("Cannot read the configuration file " + file + ": " + unreadable, unreadable);
         }
@@ -112,9 +113,7 @@ final class Settings {
     /** Reads a list of at least one of the choices, which is all of them by default. */
     List<String> choices(String key, List<String> choices) {
         return parse(key, "a list of one or more of " + choices, value -> {
-                    List<String> chosen = value.content() instanceof TomlArray array
-                            ? array.toList().stream().map(Object::toString).toList()
-                            : List.of(value.content().toString().split(","));
+                    List<String> chosen = toList(value);
                     return !chosen.isEmpty() && choices.containsAll(chosen) ? chosen : null;
                 })
                 .orElse(choices);
@@ -158,6 +157,23 @@ final class Settings {
         return Collections.unmodifiableMap(addresses);
     }
 
+    /** Reads a table whose values are lists. */
+    <T> Map<String, List<T>> listsByName(String table, String expected, Function<String, T> parser) {
+        Map<String, List<T>> lists = new TreeMap<>();
+        for (String key : values.keySet()) {
+            if (key.startsWith(table + ".")) {
+                parse(key, expected, value -> {
+                            List<String> path = Toml.parseDottedKey(key.substring(table.length() + 1));
+                            return Map.of(
+                                    String.join(".", path),
+                                    toList(value).stream().map(parser).toList());
+                        })
+                        .ifPresent(lists::putAll);
+            }
+        }
+        return Collections.unmodifiableMap(lists);
+    }
+
     /** Throws if anything was wrong, which includes keys that nobody asked for. */
     void finish() {
         for (String key : values.keySet()) {
@@ -193,6 +209,12 @@ final class Settings {
             reject(key, "must be " + expected + ", not " + shown);
         }
         return parsed;
+    }
+
+    private static List<String> toList(Value value) {
+        return value.content() instanceof TomlArray array
+                ? array.toList().stream().map(Object::toString).toList()
+                : List.of(value.content().toString().split(","));
     }
 
     private static Path toPath(Value value) {

@@ -1,6 +1,7 @@
 package dev.hawser.server.host.mesh;
 
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Tagged;
 import dev.hawser.server.host.config.ServerConfig;
@@ -11,16 +12,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What two servers tell each other before anything else. The version comes first, so that all else may change with it.
+ * What two servers tell each other before anything else. Releases of different versions must read it, so its layout never changes again.
  *
  * @param clusterId zero while the speaker does not know its cluster
  * @param run a random number that tells the speaker's process from any other with its id
  * @param loop the index of the receiver's loop that the connection is for, or {@link #RUN_QUERY}
  * @param address where the speaker listens
  */
-record Greeting(int version, long clusterId, int from, long run, int to, int loop, String address) {
-    /** Covers the framing and every message between servers. */
-    static final int VERSION = 7;
+record Greeting(Versions versions, long clusterId, int from, long run, int to, int loop, String address) {
+    private static final int FIRST_WITH_THIS_LAYOUT = 8;
 
     /** Asks only for the answering greeting. */
     static final int RUN_QUERY = -1;
@@ -29,7 +29,8 @@ record Greeting(int version, long clusterId, int from, long run, int to, int loo
 
     byte[] encode() {
         var out = ByteBuffer.allocate(MAX_BYTES)
-                .putInt(version)
+                .putInt(versions.oldest())
+                .putInt(versions.newest())
                 .putLong(clusterId)
                 .putInt(from)
                 .putLong(run)
@@ -45,12 +46,12 @@ record Greeting(int version, long clusterId, int from, long run, int to, int loo
         }
         try {
             var in = ByteBuffer.wrap(first.message());
-            int version = in.getInt();
-            if (version != VERSION) {
-                return new Greeting(version, 0, 0, 0, 0, 0, "");
+            int oldest = in.getInt();
+            if (oldest < FIRST_WITH_THIS_LAYOUT) {
+                return new Greeting(new Versions(oldest, oldest), 0, 0, 0, 0, 0, "");
             }
             var greeting = new Greeting(
-                    version,
+                    new Versions(oldest, in.getInt()),
                     in.getLong(),
                     in.getInt(),
                     in.getLong(),
@@ -67,9 +68,9 @@ record Greeting(int version, long clusterId, int from, long run, int to, int loo
     /** Returns why the server that hears this greeting must not talk to its speaker, or null. */
     @Nullable
     String objection(int self, long ownClusterId) {
-        if (version != VERSION) {
-            return "server %d speaks protocol version %d, not %d: run releases that can work together"
-                    .formatted(self, VERSION, version);
+        if (!versions.overlaps(Versions.CLUSTER)) {
+            return "server %d speaks protocol %s, not %s: run releases that can work together"
+                    .formatted(self, Versions.CLUSTER, versions);
         }
         if (clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId) {
             return "server %d is in cluster %016x and server %d in cluster %016x: check their seeds and data folders"

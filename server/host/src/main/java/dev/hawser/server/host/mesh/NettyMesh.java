@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Framing;
@@ -215,7 +216,7 @@ public final class NettyMesh implements Mesh {
     }
 
     Greeting greeting(int to, int loopIndex) {
-        return new Greeting(Greeting.VERSION, clusterId, self, run, to, loopIndex, ownAddress);
+        return new Greeting(Versions.CLUSTER, clusterId, self, run, to, loopIndex, ownAddress);
     }
 
     /** Connects to another server and greets it. The handler gets what comes back. */

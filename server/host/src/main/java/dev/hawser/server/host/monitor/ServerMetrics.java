@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A server's meters. All but the {@link LiveMeters} are read when scraped, so the commit path pays nothing for them. */
@@ -55,10 +56,10 @@ public final class ServerMetrics implements AutoCloseable {
         count("hawser.mesh.failed.connections", mesh.failedConnections());
     }
 
-    public void showCertificate(Instant expiry) {
+    public void showCertificate(Supplier<Instant> expiry) {
         Gauge.builder(
                         "hawser.certificate.left.seconds",
-                        () -> Duration.between(Instant.now(), expiry).toSeconds())
+                        () -> Duration.between(Instant.now(), expiry.get()).toSeconds())
                 .register(registry);
     }
 

@@ -5,44 +5,50 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObject;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
-import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.host.config.Roles;
 import dev.hawser.server.host.config.SecurityConfig;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.security.Key;
 import java.text.ParseException;
-import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Checks signed tokens on threads of its own, as a signature takes a millisecond and fetching keys much longer. */
 public final class JwtAuthenticator implements Authenticator, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(JwtAuthenticator.class);
     private static final int THREADS = 2;
     private static final int MAX_WAITING = 4_096;
 
-    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-    private final AtomicBoolean keysMissing = new AtomicBoolean();
+    private static final JOSEObjectTypeVerifier<SecurityContext> TYPES = new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/at+jwt"), null);
+
+    private final TokenKeys keys;
+    private final Roles roles;
+    private final DefaultJWTClaimsVerifier<SecurityContext> claims;
+    private final ScheduledExecutorService refresher =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-token-keys", true));
     private final ExecutorService helloCheckers = newCheckers("hawser-tokens");
 
     /** A renewal costs its sender nothing, and a hello cannot wait long. So they have separate queues. */
@@ -53,17 +59,18 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     /** The supplier gives null until the server has joined its cluster. Nothing is saved in the folder before that. */
     public JwtAuthenticator(SecurityConfig config, Path dataFolder, Supplier<@Nullable Secret> clusterSecret) {
         this.clusterSecret = clusterSecret;
-        processor.setJWSKeySelector(TokenKeys.at(config.tokenKeys(), dataFolder));
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-        processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
+        keys = new TokenKeys(config.tokenKeys(), dataFolder);
+        roles = config.roles();
+        claims = new DefaultJWTClaimsVerifier<>(
                 config.tokenAudience(),
                 config.tokenIssuer() == null
                         ? null
                         : new JWTClaimsSet.Builder()
                                 .issuer(config.tokenIssuer())
                                 .build(),
-                Set.of("exp")));
+                Set.of("exp"));
+        long period = TokenKeys.REFRESH_PERIOD.toMillis();
+        var unused = refresher.scheduleWithFixedDelay(keys::refresh, period, period, TimeUnit.MILLISECONDS);
     }
 
     private static ExecutorService newCheckers(String name) {
@@ -110,19 +117,28 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         }
         Identity identity;
         try {
-            identity = TokenClaims.identity(processor.process(parse(token), null), Instant.now(), secret);
+            SignedJWT parsed = parse(token);
+            TYPES.verify(parsed.getHeader().getType(), null);
+            Key signer = signerOf(parsed);
+            claims.verify(parsed.getJWTClaimsSet(), null);
+            identity = TokenClaims.identity(parsed, () -> keys.include(signer), roles, secret);
         } catch (KeySourceException unreachable) {
-            if (!keysMissing.getAndSet(true)) {
-                LOG.warn("Cannot get the keys that tokens are checked with: {}", unreachable.getMessage());
-            }
             answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens."));
             return;
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError bad) {
             answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is not accepted: " + bad.getMessage()));
             return;
         }
-        keysMissing.set(false);
         answer.accept(identity);
+    }
+
+    private Key signerOf(SignedJWT token) throws JOSEException, BadJOSEException {
+        for (Key key : keys.candidates(token.getHeader())) {
+            if (token.verify(new DefaultJWSVerifierFactory().createJWSVerifier(token.getHeader(), key))) {
+                return key;
+            }
+        }
+        throw new BadJOSEException("Invalid signature: none of this cluster's keys has made it");
     }
 
     /** A key inside a token is never trusted, and its certificates would be parsed to any depth. */
@@ -136,6 +152,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
 
     @Override
     public void close() {
+        refresher.shutdownNow();
         helloCheckers.shutdownNow();
         renewalCheckers.shutdownNow();
     }

@@ -4,10 +4,8 @@ import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.StartupException;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SniHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.Mapping;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -21,9 +19,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Both ends of a server's TLS.
@@ -39,6 +41,8 @@ public final class ServerTls implements AutoCloseable {
     /** The server name (SNI) by which servers call each other. No host can have it. */
     public static final String PEER_NAME = "peer.hawser.invalid";
 
+    private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
+    private static final int RELOAD_SECONDS = 1;
     private static final int URI_NAME_TYPE = 6;
 
     /** Chromium's first message, with its post-quantum key, takes 2 KB. */
@@ -53,48 +57,71 @@ public final class ServerTls implements AutoCloseable {
     private final ExecutorService handshakes =
             Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
-    private final Instant expiry;
-    private final SslContext acceptingClients;
-    private final SslContext acceptingPeers;
-    private final SslContext connecting;
+    private final ScheduledExecutorService reloader =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-certificates", true));
+    private final SecurityConfig config;
+
+    /** Open connections keep the contexts that they began with. */
+    private volatile TlsContexts contexts;
+
+    private TlsContexts.Pem inUse;
+    private volatile String reloadFailure = "";
 
     public ServerTls(SecurityConfig config) {
-        var certificate = config.certificate().toFile();
-        var key = config.key().toFile();
-        var authority = config.authority().toFile();
+        this.config = config;
         try {
-            expiry = CertificateCheck.verify(config);
-            acceptingClients = SslContextBuilder.forServer(certificate, key)
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-            // A caller without a certificate completes the handshake, so that it can be told what it lacks.
-            acceptingPeers = SslContextBuilder.forServer(certificate, key)
-                    .trustManager(authority)
-                    .clientAuth(ClientAuth.OPTIONAL)
-                    .protocols("TLSv1.3")
-                    .build();
-            // Servers are told apart by id in their own handshake, so that a route may lead through any address.
-            connecting = SslContextBuilder.forClient()
-                    .keyManager(certificate, key)
-                    .trustManager(authority)
-                    .endpointIdentificationAlgorithm(null)
-                    .protocols("TLSv1.3")
-                    .build();
+            inUse = TlsContexts.Pem.read(config);
+            contexts = TlsContexts.of(inUse);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException wrong) {
-            throw new StartupException(
-                    "Cannot use the certificate " + certificate + " with the key " + key + " and the authority "
-                            + authority + ": " + wrong.getMessage() + ". See docs/security.md.",
-                    wrong);
+            throw new StartupException("Cannot use " + describe(wrong) + ". See docs/security.md.", wrong);
         }
+        var unused = reloader.scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** The files are replaced one after the other, so a set that does not fit is tried again, and the last good one serves meanwhile. */
+    private void reload() {
+        try {
+            TlsContexts.Pem latest = TlsContexts.Pem.read(config);
+            if (!latest.equals(inUse)) {
+                contexts = TlsContexts.of(latest);
+                inUse = latest;
+                LOG.info("New connections use the new certificate, which expires at {}", expiry());
+            }
+            reloadFailure = "";
+        } catch (IOException | GeneralSecurityException | RuntimeException wrong) {
+            String failure = "it keeps its earlier certificate, as it cannot use " + describe(wrong);
+            if (!failure.equals(reloadFailure)) {
+                LOG.warn("This server's files for TLS have changed, but {}", failure);
+            }
+            reloadFailure = failure;
+        }
+    }
+
+    private String describe(Exception wrong) {
+        return "the certificate %s with the key %s and the authority %s: %s"
+                .formatted(config.certificate(), config.key(), config.authority(), wrong.getMessage());
     }
 
     /** Returns when this server's certificate, or one that vouches for it, expires. */
     public Instant expiry() {
-        return expiry;
+        return contexts.expiry();
+    }
+
+    public boolean hasExpired() {
+        return expiry().isBefore(Instant.now());
+    }
+
+    /** Returns what an operator must mend, or the empty string. */
+    public String problem() {
+        return hasExpired()
+                ? "its certificate has expired, at %s, so nobody can connect to it. Replace the files"
+                        .formatted(expiry())
+                : reloadFailure;
     }
 
     public SniHandler newAcceptingHandler(Channel channel) {
-        Mapping<String, SslContext> byName = name -> PEER_NAME.equals(name) ? acceptingPeers : acceptingClients;
+        Mapping<String, SslContext> byName =
+                name -> PEER_NAME.equals(name) ? contexts.acceptingPeers() : contexts.acceptingClients();
         return new SniHandler(byName, MAX_CLIENT_HELLO_BYTES, NO_TIMEOUT) {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
@@ -104,7 +131,7 @@ public final class ServerTls implements AutoCloseable {
     }
 
     public SslHandler newConnectingHandler(Channel channel) {
-        SslHandler handler = connecting.newHandler(channel.alloc(), handshakesOf(channel));
+        SslHandler handler = contexts.connecting().newHandler(channel.alloc(), handshakesOf(channel));
         SSLParameters parameters = handler.engine().getSSLParameters();
         parameters.setServerNames(List.of(new SNIHostName(PEER_NAME)));
         handler.engine().setSSLParameters(parameters);
@@ -122,6 +149,7 @@ public final class ServerTls implements AutoCloseable {
 
     @Override
     public void close() {
+        reloader.shutdownNow();
         handshakes.shutdownNow();
     }
 

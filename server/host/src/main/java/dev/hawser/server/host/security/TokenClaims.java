@@ -1,16 +1,19 @@
 package dev.hawser.server.host.security;
 
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
-import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.host.config.Roles;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** What a token's claims mean to Hawser. */
 public final class TokenClaims {
@@ -19,32 +22,40 @@ public final class TokenClaims {
 
     private TokenClaims() {}
 
-    /** Parses a grant, or throws {@link IllegalArgumentException}. */
-    public static Grant parseGrant(String text) {
-        if (text == null || !text.matches("(read|write|admin):.+")) {
-            throw new IllegalArgumentException(
-                    "'" + text + "' is not a grant: write read:, write: or admin: and a pattern, as in write:yard/*");
-        }
-        int colon = text.indexOf(':');
-        return new Grant(Right.valueOf(text.substring(0, colon).toUpperCase(Locale.ROOT)), text.substring(colon + 1));
-    }
-
     /** Reads the claims of a token whose signature, audience and issuer have been checked. */
-    static Identity identity(JWTClaimsSet claims, Instant now, Secret secret) throws ParseException {
-        long validForMicros =
-                Micros.of(Duration.between(now, claims.getExpirationTime().toInstant()));
+    static Identity identity(SignedJWT token, BooleanSupplier keyCounts, Roles roles, Secret secret)
+            throws ParseException {
+        JWTClaimsSet claims = token.getJWTClaimsSet();
+        long validForMicros = Micros.of(
+                Duration.between(Instant.now(), claims.getExpirationTime().toInstant()));
         if (validForMicros <= 0) {
             throw new IllegalArgumentException("Expired JWT");
         }
         String subject = claims.getSubject();
-        List<String> grants = claims.getStringListClaim(GRANTS);
-        if (subject == null || grants == null) {
-            throw new IllegalArgumentException("it needs the claims 'sub' and '" + GRANTS + "'");
+        if (subject == null) {
+            throw new IllegalArgumentException("it needs the claim 'sub'");
         }
+        List<String> own = claims.getStringListClaim(GRANTS);
+        List<Grant> ofRoles = roles.grantsOf(claims.getClaims());
+        if (own == null && ofRoles.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "it needs the claim '%s', or in '%s' a role that the servers' [security.roles] names"
+                            .formatted(GRANTS, String.join("' or '", roles.claims())));
+        }
+        var credential = new CheckedToken(
+                subject,
+                Objects.toString(claims.getJWTID(), ""),
+                CheckedToken.fingerprintOf(token),
+                claims.getIssueTime() == null
+                        ? 0
+                        : claims.getIssueTime().toInstant().getEpochSecond(),
+                keyCounts);
+        Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);
         return new Identity(
                 subject,
                 secret.ownerOf(subject),
                 validForMicros,
-                grants.stream().map(TokenClaims::parseGrant).toList());
+                Stream.concat(direct, ofRoles.stream()).distinct().toList(),
+                credential);
     }
 }

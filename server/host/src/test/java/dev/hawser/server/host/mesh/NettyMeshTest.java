@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.net.channel.Preamble;
@@ -164,7 +165,7 @@ class NettyMeshTest {
             one.mesh.locate(2, "127.0.0.1:" + impostor.getLocalPort());
             one.mesh.send(group(2, 0), new byte[1]);
             try (Socket silent = impostor.accept()) {
-                write(silent, new Greeting(Greeting.VERSION, 0, 2, 7, 1, 0, two.address()));
+                write(silent, new Greeting(Versions.CLUSTER, 0, 2, 7, 1, 0, two.address()));
                 one.mesh.locate(2, two.address());
 
                 sendUntilDelivered();
@@ -204,7 +205,7 @@ class NettyMeshTest {
                 } while (delivered.poll(50, TimeUnit.MILLISECONDS) == null);
 
                 assertThat(one.mesh.isCarrying(group(2, 0))).isTrue();
-                write(stuck, new Greeting(Greeting.VERSION, 0, 2, 7, 1, 0, two.address()));
+                write(stuck, new Greeting(Versions.CLUSTER, 0, 2, 7, 1, 0, two.address()));
                 awaitEndOfCarrying();
             }
         }
@@ -305,13 +306,13 @@ class NettyMeshTest {
     void mismatchedServersAreToldWhy() throws Exception {
         two.mesh.joinCluster(0xA);
 
-        assertThat(answerTo(new Greeting(9, 0xA, 1, 7, 2, 0, "a:1")))
-                .contains("version " + Greeting.VERSION + ", not 9");
-        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xB, 1, 7, 2, 0, "a:1")))
+        assertThat(answerTo(new Greeting(new Versions(98, 99), 0xA, 1, 7, 2, 0, "a:1")))
+                .contains(Versions.CLUSTER + ", not versions 98 to 99");
+        assertThat(answerTo(new Greeting(Versions.CLUSTER, 0xB, 1, 7, 2, 0, "a:1")))
                 .contains("000a and server 1 in cluster");
-        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 7, 3, 0, "a:1")))
+        assertThat(answerTo(new Greeting(Versions.CLUSTER, 0xA, 1, 7, 3, 0, "a:1")))
                 .contains("server 2's, not server 3's");
-        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 2, 7, 2, 0, "a:1")))
+        assertThat(answerTo(new Greeting(Versions.CLUSTER, 0xA, 2, 7, 2, 0, "a:1")))
                 .contains("each needs its own");
     }
 
@@ -346,7 +347,7 @@ class NettyMeshTest {
         one.mesh.joinCluster(0xB);
         sendUntilDelivered();
 
-        assertThat(answerTo(new Greeting(Greeting.VERSION, 0xA, 1, 77, 2, 0, "127.0.0.1:1")))
+        assertThat(answerTo(new Greeting(Versions.CLUSTER, 0xA, 1, 77, 2, 0, "127.0.0.1:1")))
                 .isEmpty();
 
         two.mesh.joinCluster(0xA);

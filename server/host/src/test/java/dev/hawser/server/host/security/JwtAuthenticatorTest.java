@@ -21,10 +21,13 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.host.config.Roles;
 import dev.hawser.server.host.config.SecurityConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -51,6 +54,7 @@ class JwtAuthenticatorTest {
     private final ECKey key = newKey();
     private final Path keyFile;
     private Path dataFolder;
+    private Roles roles = Roles.NONE;
     private volatile @Nullable Secret secret = new Secret(1, 2);
     private JwtAuthenticator authenticator;
 
@@ -76,6 +80,31 @@ class JwtAuthenticatorTest {
                 .isEqualTo(crane.owner());
         assertThat(((Identity) check(sign(claims().subject("truck"), key))).owner())
                 .isNotEqualTo(crane.owner());
+    }
+
+    @Test
+    void rolesGiveTheRightsThatTheTableNames() throws Exception {
+        var table = Map.of("Planners", List.of(Grant.parse("write:yard/*")), "staff", List.of(Grant.parse("read:*")));
+        roles = new Roles(List.of("groups", "scope", "realm_access.roles", "https://port.example/roles"), table);
+        authenticator = authenticator(keyFile.toUri());
+        Map<String, Object> planners = Map.of(
+                "groups",
+                List.of("canteen", 7, "Planners"),
+                "scope",
+                "openid Planners",
+                "realm_access",
+                Map.of("roles", List.of("Planners")),
+                "https://port.example/roles",
+                "Planners");
+
+        for (var claim : planners.entrySet()) {
+            var token = claims().claim("hawser", null).claim(claim.getKey(), claim.getValue());
+            assertThat(((Identity) check(sign(token, key))).grants()).isEqualTo(table.get("Planners"));
+        }
+        assertThat(((Identity) check(sign(claims().claim("groups", "staff"), key))).grants())
+                .containsExactly(Grant.parse("write:yard/*"), Grant.parse("read:*"));
+        assertThat(check(sign(claims().claim("hawser", null).claim("groups", "Former Planners"), key)))
+                .isEqualTo(Problem.Code.UNAUTHENTICATED);
     }
 
     @Test
@@ -207,11 +236,13 @@ class JwtAuthenticatorTest {
         http.start();
         URI address = URI.create("http://127.0.0.1:" + http.getAddress().getPort() + "/keys");
         authenticator = authenticator(address);
-        assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+        Identity early = (Identity) check(sign(claims(), key));
+        assertThat(early.credential().withdrawal(Revocations.NONE)).isNull();
 
         ECKey next = newKey();
         Files.writeString(keyFile, new JWKSet(next).toString());
         assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+        assertThat(early.credential().withdrawal(Revocations.NONE)).isNotNull();
 
         http.stop(0);
         assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
@@ -255,7 +286,7 @@ class JwtAuthenticatorTest {
     private JwtAuthenticator authenticator(URI keys) {
         Path unused = Path.of("");
         return new JwtAuthenticator(
-                new SecurityConfig(unused, unused, unused, keys, "port", "hawser"), dataFolder, () -> secret);
+                new SecurityConfig(unused, unused, unused, keys, "port", "hawser", roles), dataFolder, () -> secret);
     }
 
     private static JWTClaimsSet.Builder claims() {

@@ -1,0 +1,15 @@
+package dev.hawser.server.gateway.access;
+
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocations;
+import org.jspecify.annotations.Nullable;
+
+/** What an identity was proved with. It can be withdrawn before it expires. */
+@FunctionalInterface
+public interface Credential {
+    Credential IRREVOCABLE = revocations -> null;
+
+    /** Returns why it no longer counts, or null if it does. Every session asks at each tick, so this must be quick. */
+    @Nullable
+    Problem withdrawal(Revocations revocations);
+}
