@@ -47,7 +47,7 @@ public final class PlainParts extends AbstractList<Part> implements EncodedList 
     }
 
     /** Reads a list of parts, and decodes them unless they are plain. */
-    static List<Part> read(ByteReader in) {
+    public static List<Part> read(ByteReader in) {
         int start = in.position();
         ByteReader ahead = in.lookAhead();
         int partCount = ahead.readInt();

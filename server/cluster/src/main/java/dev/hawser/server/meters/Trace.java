@@ -66,9 +66,23 @@ public final class Trace {
         pass(id, null, null);
     }
 
+    /** Tells whether the transaction with such an id is in the sample. */
+    public static boolean follows(long origin, long birth) {
+        return hashOf(origin, birth) % ONE_IN == 0;
+    }
+
+    /** Takes a stage that the caller has timed, of a transaction in the sample that had no turn. */
+    public void time(Stage stage, long micros) {
+        meters.time(stage, NO_TURN, micros);
+    }
+
+    /** Births follow a clock, so their low bits are not evenly spread until they have been mixed. */
+    private static int hashOf(long origin, long birth) {
+        return (int) (((origin + birth) * 0x9E3779B97F4A7C15L) >>> 40);
+    }
+
     private void pass(TxId id, @Nullable Stage next, @Nullable String newLabel) {
-        // Births follow a clock, so their low bits are not evenly spread until they have been mixed.
-        int hash = (int) (((id.origin() + id.birth()) * 0x9E3779B97F4A7C15L) >>> 40);
+        int hash = hashOf(id.origin(), id.birth());
         if (hash % ONE_IN != 0) {
             return;
         }

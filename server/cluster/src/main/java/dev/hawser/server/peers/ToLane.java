@@ -3,11 +3,13 @@ package dev.hawser.server.peers;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What leaders and stores answer to the part of a gateway that serves sessions. */
 public sealed interface ToLane extends Message {
@@ -25,6 +27,24 @@ public sealed interface ToLane extends Message {
                 no.denial().writeFound(out);
             }
             out.writeVarint(storeSet);
+        }
+    }
+
+    /**
+     * Stands for a {@link Voted} for each of some attempts of a {@code Bundle} that have committed.
+     *
+     * @param commits each attempt's id, and then its time in eight bytes
+     */
+    record Commits(int group, int storeSet, Slice commits) implements ToLane {
+        public void forEach(Consumer<? super Voted> action) {
+            for (ByteReader in = commits.reader(); in.hasMore(); ) {
+                action.accept(new Voted(AttemptId.read(in), group, new Vote.Committed(in.readLong()), storeSet));
+            }
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(110).writeVarint(group).writeVarint(storeSet).writeSlice(commits);
         }
     }
 
@@ -193,6 +213,7 @@ public sealed interface ToLane extends Message {
                         in.readInt(),
                         in.readInt(),
                         in.readInt());
+            case 110 -> new Commits(in.readInt(), in.readInt(), in.readSlice());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 60 -> new TurnIsNear(TxId.read(in));

@@ -157,6 +157,10 @@ final class ScriptedLeader {
         if (!up || !hearing) {
             return;
         }
+        if (message instanceof ToGroup.Bundle bundle) {
+            received.addAll(bundle.unpack(group));
+            return;
+        }
         received.add(message);
         if (message instanceof ToGroup.Follow follow) {
             follow(follow);

@@ -84,9 +84,10 @@ public final class Wiretap {
     /** Returns the messages in a parcel for a store's group, a hub or a lane, and none for any other. */
     public static List<Message> unpack(Mailbox to, byte[] parcel) {
         return switch (to.kind()) {
-            case GROUP -> to.number() == 0 ? List.of() : readParcel(parcel, Wiretap::readWithoutBookmarks);
+            case GROUP ->
+                to.number() == 0 ? List.of() : unbundled(to, readParcel(parcel, Wiretap::readWithoutBookmarks));
             case HUB -> readParcel(parcel, ToHub::read);
-            case LANE -> readParcel(parcel, ToLane::read);
+            case LANE -> unbundled(to, readParcel(parcel, ToLane::read));
             case HISTORY -> readParcel(parcel, ToHistory::read);
             case RAFT, SERVER -> List.of();
         };
@@ -100,6 +101,20 @@ public final class Wiretap {
     /** Returns the messages in what was sent on a link. */
     public static List<Message> unpack(boolean fromProcess, byte[] bytes) {
         return readAll(new ByteReader(bytes), fromProcess ? ToGateway::read : ToProcess::read);
+    }
+
+    private static List<Message> unbundled(Mailbox to, List<Message> messages) {
+        List<Message> single = new ArrayList<>();
+        for (Message message : messages) {
+            if (message instanceof ToGroup.Bundle bundle) {
+                single.addAll(bundle.unpack(to.number()));
+            } else if (message instanceof ToLane.Commits commits) {
+                commits.forEach(single::add);
+            } else {
+                single.add(message);
+            }
+        }
+        return single;
     }
 
     private static Message readWithoutBookmarks(ByteReader in) {

@@ -1,6 +1,8 @@
 package dev.hawser.torture.rig;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
@@ -12,6 +14,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -90,9 +93,28 @@ final class Sieve extends InputStream {
         kept.write(body, 0, in.position());
         while (in.hasMore()) {
             int start = in.position();
-            if (passes.test(new Sighting(fromServer, to, decoder.apply(in)))) {
-                kept.write(body, start, in.position() - start);
+            Object message = decoder.apply(in);
+            var out = new ByteWriter();
+            if (message instanceof ToGroup.Bundle bundle) {
+                List<Bookmark> bookmarks =
+                        ToGroup.read(new ByteReader(body, start, in.position() - start)) instanceof ToGroup.Given given
+                                ? given.bookmarks()
+                                : List.of();
+                for (ToGroup.Validate part : bundle.unpack(to.number())) {
+                    if (passes.test(new Sighting(fromServer, to, part))) {
+                        ToGroup.Given.of(bookmarks, part).write(out);
+                    }
+                }
+            } else if (message instanceof ToLane.Commits commits) {
+                commits.forEach(vote -> {
+                    if (passes.test(new Sighting(fromServer, to, vote))) {
+                        vote.write(out);
+                    }
+                });
+            } else if (passes.test(new Sighting(fromServer, to, message))) {
+                out.writeRaw(body, start, in.position() - start);
             }
+            kept.write(out.array(), 0, out.size());
         }
         return kept.toByteArray();
     }

@@ -72,6 +72,10 @@ final class InFlight {
         this.groups = groups;
     }
 
+    boolean fitsABundle() {
+        return writes && !withdrawn && groups.size() == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+    }
+
     /** Stops asking the groups, and ends its turn. */
     void endRequests() {
         requests.forEach(Request::abandon);
@@ -132,7 +136,7 @@ final class InFlight {
             boolean known = request.group == denier ? reason != Denial.Reason.TOO_MUCH_WORK : othersAgree;
             ToGroup.Recheck reads = reason.restsOnReads() && !known ? request.recheck(lane, denier) : null;
             if (reads != null) {
-                rechecks.add(new Request(request.group, request.load, request.bookmarks, reads));
+                rechecks.add(new Request(request.group, request.load, null, request.bookmarks, reads));
             }
         }
         return rechecks;
@@ -150,6 +154,7 @@ final class InFlight {
     static final class Request {
         final int group;
         final GroupLoad load;
+        private final @Nullable Bundler bundler;
         private final List<Bookmark> bookmarks;
         private final ToGroup message;
         boolean awaited;
@@ -158,7 +163,8 @@ final class InFlight {
         private long sentAtMicros;
         private long repeatMicros;
 
-        Request(int group, GroupLoad load, List<Bookmark> bookmarks, ToGroup message) {
+        Request(int group, GroupLoad load, @Nullable Bundler bundler, List<Bookmark> bookmarks, ToGroup message) {
+            this.bundler = bundler;
             this.group = group;
             this.load = load;
             this.bookmarks = bookmarks;
@@ -221,7 +227,11 @@ final class InFlight {
         private void send(Routes routes, long nowMicros) {
             sendings++;
             sentAtMicros = nowMicros;
-            routes.send(group, ToGroup.Given.of(bookmarks, message));
+            if (bundler != null) {
+                bundler.add(bookmarks.get(0), (ToGroup.Validate) message);
+            } else {
+                routes.send(group, ToGroup.Given.of(bookmarks, message));
+            }
         }
 
         boolean wasRepeated() {

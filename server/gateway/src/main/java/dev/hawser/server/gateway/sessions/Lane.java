@@ -192,6 +192,8 @@ public final class Lane {
     private void take(int server, ToLane message) {
         if (message instanceof ToLane.Voted voted) {
             services.commits().take(voted);
+        } else if (message instanceof ToLane.Commits commits) {
+            commits.forEach(services.commits()::take);
         } else if (message instanceof ToLane.TimeKept kept) {
             services.rounds().take(server, kept);
         } else if (message instanceof ToLane.TimeKeptVia kept) {

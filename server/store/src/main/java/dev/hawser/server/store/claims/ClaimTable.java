@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.PlainAttempts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -139,6 +140,19 @@ public final class ClaimTable<H> {
                     && (attempt.parts() instanceof PlainParts plain
                             ? share.mayMeet(plain, part)
                             : share.mayMeet(attempt.parts().get(part)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tells the same of a plain attempt in a table. */
+    public boolean mayMeet(PlainAttempts attempts, int attempt) {
+        for (int part = attempts.firstPart(attempt);
+                !shares.isEmpty() && part < attempts.partsThrough(attempt);
+                part++) {
+            OfShare<H> share = shares.get(attempts.share(part));
+            if (share != null && share.mayMeet(attempts, attempt, part)) {
                 return true;
             }
         }
@@ -306,6 +320,15 @@ public final class ClaimTable<H> {
         boolean mayMeet(PlainParts plain, int part) {
             for (int item = plain.firstRead(part); item < plain.itemsThrough(part); item++) {
                 if ((hashBits & (1L << plain.hash(item))) != 0 && keys.containsKey(plain.key(item))) {
+                    return true;
+                }
+            }
+            return !ranges.isEmpty();
+        }
+
+        boolean mayMeet(PlainAttempts attempts, int attempt, int part) {
+            for (int item = attempts.firstRead(part); item < attempts.itemsThrough(part); item++) {
+                if ((hashBits & (1L << attempts.hash(item))) != 0 && keys.containsKey(attempts.key(attempt, item))) {
                     return true;
                 }
             }

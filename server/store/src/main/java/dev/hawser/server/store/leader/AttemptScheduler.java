@@ -1,11 +1,13 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
@@ -33,7 +35,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
-final class AttemptScheduler {
+final class AttemptScheduler implements Bundles.Host {
 
     private final GroupContext context;
     private final GroupState state;
@@ -83,7 +85,23 @@ final class AttemptScheduler {
         effort = new Effort(state);
     }
 
-    void onValidate(Mailbox lane, ToGroup.Validate message) {
+    @Override
+    public boolean admits(ToGroup.Bundle bundle) {
+        return bundle.storeSet() >= oldestStoreSet() && !moveOrders.mayTurnAway(bundle.movedIn());
+    }
+
+    @Override
+    public boolean admits(PlainAttempts attempts, int attempt) {
+        return !turns.concern(attempts, attempt) && !departures.holdsAnyShareOf(attempts, attempt);
+    }
+
+    @Override
+    public void onCommitted(Mailbox lane, Slice commits) {
+        voteRoutes.send(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits));
+    }
+
+    @Override
+    public void onValidate(Mailbox lane, ToGroup.Validate message) {
         var request =
                 new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
         Request known = unanswered.get(request.id);

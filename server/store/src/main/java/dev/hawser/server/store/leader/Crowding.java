@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.objects.TxId;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -35,9 +34,9 @@ final class Crowding {
         this.threshold = threshold;
     }
 
-    void onAttempt(int gateway, TxId id) {
+    void onAttempt(int gateway, long origin) {
         gateways.set(gateway);
-        int earlier = attemptsByWriter[Long.hashCode(id.origin()) & (WRITER_SLOTS - 1)]++;
+        int earlier = attemptsByWriter[Long.hashCode(origin) & (WRITER_SLOTS - 1)]++;
         writers += earlier == 0 ? 1 : 0;
         frequentWriters += earlier == OCCASIONAL_COMMITS ? 1 : 0;
     }

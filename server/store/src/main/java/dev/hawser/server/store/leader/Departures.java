@@ -3,6 +3,7 @@ package dev.hawser.server.store.leader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.feed.Copies;
@@ -145,6 +146,17 @@ final class Departures {
     boolean holdsBack(Attempt attempt, long waitedMicros) {
         return (!holds.isEmpty() && Moves.touches(attempt, holds::containsKey))
                 || (moves.touchesAny(attempt, Moves.Stage.ARRIVING) && waitedMicros < patienceMicros());
+    }
+
+    boolean holdsAnyShareOf(PlainAttempts attempts, int attempt) {
+        for (int part = attempts.firstPart(attempt);
+                !holds.isEmpty() && part < attempts.partsThrough(attempt);
+                part++) {
+            if (holds.containsKey(attempts.share(part))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Seals the shares that have come free, and ends the holds that are over. */

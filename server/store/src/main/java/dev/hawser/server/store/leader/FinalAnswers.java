@@ -32,6 +32,8 @@ record FinalAnswers(GroupContext context, int group, GroupState state, Consumer<
             vote(server, withdraw.lane(), withdraw.attempt());
         } else if (message instanceof ToGroup.Validate validate) {
             vote(server, validate.lane(), AttemptId.of(validate.attempt()));
+        } else if (message instanceof ToGroup.Bundle bundle) {
+            bundle.unpack(group).forEach(validate -> handle(server, validate));
         } else if (message instanceof ToGroup.Ballot ballot && ballot.asking()) {
             Vote vote = Voter.finalVoteOn(ballot.attempt(), state);
             context.courier()

@@ -127,6 +127,11 @@ final class MoveOrders {
                         && Moves.touches(attempt, id -> missed.stream().anyMatch(share -> share.id() == id)));
     }
 
+    /** Tells whether it {@linkplain #turnsAway turns away} any attempt with such shares. */
+    boolean mayTurnAway(List<Integer> movedIn) {
+        return moves.hasNoNoteOfAny(movedIn) || !missed.isEmpty();
+    }
+
     /** Returns the shares that cannot be served, as the log lacks their moves. */
     List<Integer> lostShares() {
         return lost.stream().map(ShareEntry::id).toList();

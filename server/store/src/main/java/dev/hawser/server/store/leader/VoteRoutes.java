@@ -66,7 +66,7 @@ final class VoteRoutes {
         replica.announceCommits(!paced && !byGateway.isEmpty());
     }
 
-    void send(Mailbox lane, ToLane.Voted voted) {
+    void send(Mailbox lane, ToLane voted) {
         if (byGateway.isEmpty() || !byGateway.containsKey(lane.server())) {
             feeds.onAwaitedAt(lane.server());
             context.courier().send(lane, voted);

@@ -7,6 +7,8 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.BundledAttempt;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
@@ -47,6 +49,7 @@ public final class Decider {
 
     private final GroupState applied;
     private final DecidedState decided;
+
     private final int term;
     private final long baseIndex;
     private final Deque<Votes> unapplied = new ArrayDeque<>();
@@ -91,11 +94,17 @@ public final class Decider {
         return votes.byCommand;
     }
 
+    /** Tells whether a key with this hash may have been written by a batch that is not yet applied. */
+    public boolean mayHaveUnappliedWrite(int share, int keyHash) {
+        return decided.mayBeWrittenAfter(share, keyHash, applied.last);
+    }
+
     /** A batch that is being decided. */
     public final class Draft {
         private final Rules rules;
         private final Commits commits = new Commits(decided, entries);
         private final Votes votes = new Votes();
+        private final List<Command.Validate> tabled = new ArrayList<>();
         private long itemBytes;
         private int fedBytes;
         private int deletes;
@@ -119,6 +128,34 @@ public final class Decider {
             return decided.lookahead.prefetch(items, commandOf);
         }
 
+        /** Loads what deciding the plain attempts of the table will look at. */
+        public void prefetch(PlainAttempts attempts) {
+            tabled.clear();
+            for (int attempt = 0; attempt < attempts.size(); attempt++) {
+                BundledAttempt bundled = attempts.decode(attempt);
+                tabled.add(
+                        new Command.Validate(List.of(attempts.group()), bundled.attempt(), false, 0, bundled.author()));
+            }
+            for (int next = 0; next < tabled.size(); ) {
+                next += prefetch(tabled.subList(next, tabled.size()), command -> command);
+            }
+        }
+
+        /** Commits a plain attempt of the table that was last prefetched, and returns its time. If in any doubt, it does nothing and returns 0. */
+        public long tryCommit(PlainAttempts attempts, int attempt) {
+            Command.Validate command = tabled.get(attempt);
+            if (applied.voteOn(AttemptId.of(command.attempt())) != null
+                    || decided.holdsBack(command.attempt())
+                    || !rules.isClear(command.attempt())
+                    || !(rules.voteOn(command, fedBytes, true) instanceof Vote.Committed committed)) {
+                return 0;
+            }
+            itemBytes += (long) BYTES_PER_ITEM * command.attempt().itemCount();
+            commit(command, committed.time(), true);
+            endCommand();
+            return committed.time();
+        }
+
         public void decide(Command command) {
             if (command instanceof Command.Validate validate) {
                 votes.byCommand.add(validate(validate));
@@ -130,6 +167,10 @@ public final class Decider {
                 log(command);
                 foresee(command);
             }
+            endCommand();
+        }
+
+        private void endCommand() {
             fedBytes = (int) Math.min((long) fedBytes + entries.size(), FeedStep.MAX_BYTES);
             entries.clear();
         }

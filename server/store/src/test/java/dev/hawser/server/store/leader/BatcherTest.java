@@ -29,8 +29,15 @@ class BatcherTest {
             context.clock(),
             context.settings().maxLagMicros(),
             context.settings().headroomFactor());
-    private final Batcher batcher =
-            new Batcher(context, replica, new Stamps(state), new Decider(state, 1), margins, () -> {});
+    private final Decider decider = new Decider(state, 1);
+    private final Batcher batcher = new Batcher(
+            context,
+            replica,
+            new Stamps(state),
+            decider,
+            new Bundles(context, decider, new Crowding(1)),
+            margins,
+            () -> {});
     private final List<Haste> applied = new ArrayList<>();
 
     BatcherTest() {

@@ -1,0 +1,61 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.BundledAttempt;
+import dev.hawser.server.peers.ToGroup;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Joins the attempts that a lane sends to one group, in one pass of its loop, into a {@link ToGroup.Bundle}. */
+final class Bundler {
+    /** The mesh would ask for a receipt for a parcel of twice this size. */
+    private static final int FULL_BYTES = 16 << 10;
+
+    private final int group;
+    private final Routes routes;
+    private final ByteWriter attempts = new ByteWriter();
+    private final ByteWriter next = new ByteWriter();
+    private final Set<Integer> movedIn = new LinkedHashSet<>();
+    private Bookmark bookmark;
+    private long after;
+    private int storeSet;
+    private int count;
+
+    Bundler(int group, Routes routes) {
+        this.group = group;
+        this.routes = routes;
+        bookmark = Bookmark.none(group);
+    }
+
+    /** Takes an attempt that rests on the hub's own bookmark. A process's could be forged, and would then stop the whole bundle. */
+    void add(Bookmark fed, ToGroup.Validate message) {
+        if (fed.era() != bookmark.era() || message.storeSet() != storeSet || attempts.size() >= FULL_BYTES) {
+            send();
+        }
+        if (count++ == 0) {
+            bookmark = fed;
+            after = 0;
+            storeSet = message.storeSet();
+            routes.loop().execute(this::send);
+        }
+        bookmark = bookmark.covers(fed) ? bookmark : fed;
+        after = Math.max(after, message.after());
+        movedIn.addAll(message.movedIn());
+        new BundledAttempt(message.attempt(), message.author()).write(next.clear());
+        attempts.writeBytes(next.array(), 0, next.size());
+    }
+
+    private void send() {
+        if (count > 0) {
+            var bundle =
+                    new ToGroup.Bundle(routes.lane(), List.copyOf(movedIn), after, storeSet, count, attempts.toSlice());
+            routes.send(group, ToGroup.Given.of(List.of(bookmark), bundle));
+            count = 0;
+            attempts.clear();
+            movedIn.clear();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.meters.Trace;
+import dev.hawser.server.peers.BundledAttempt;
+import dev.hawser.server.peers.PlainAttempts;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.safety.Decider;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The lanes' bundles that wait for a batch. They are not read until then, so a backlog makes no commit dearer.
+ *
+ * <p>An attempt that meets no turn and plainly passes is committed straight from its bytes, and answered with the rest of its bundle. The
+ * leader keeps nothing for it. Any other is decoded, and treated as if it had just arrived alone.
+ */
+final class Bundles {
+    private static final int MAX_ATTEMPTS = 50_000;
+
+    /** Shares whose ids differ by a multiple of this count as one. */
+    private static final int SHARE_SLOTS = 512;
+
+    /** The attempts in a bundle are small, and gateways have limited each identity's, so all of them are one holder of memory. */
+    private static final String HOLDER = "bundles";
+
+    /** What bundles need of the rest of their leader. */
+    interface Host {
+        /** Tells whether nothing that the bundle's attempts have in common stands in their way. */
+        boolean admits(ToGroup.Bundle bundle);
+
+        /** Tells whether a plain attempt may be decided without a closer look at turns and moves. */
+        boolean admits(PlainAttempts attempts, int attempt);
+
+        void onValidate(Mailbox lane, ToGroup.Validate message);
+
+        /** Hears of commits that have been applied, as {@code ToLane.Commits} has them. */
+        void onCommitted(Mailbox lane, Slice commits);
+    }
+
+    private final GroupContext context;
+    private final Decider decider;
+    private final Crowding crowding;
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final PlainAttempts table;
+    private final ByteWriter commits = new ByteWriter();
+    private final long[] lastCommitByShare = new long[SHARE_SLOTS];
+    private long lastCommit;
+    private int size;
+
+    Bundles(GroupContext context, Decider decider, Crowding crowding) {
+        this.context = context;
+        this.decider = decider;
+        this.crowding = crowding;
+        table = new PlainAttempts(context.group());
+    }
+
+    /** Returns how many attempts wait. */
+    int size() {
+        return size;
+    }
+
+    /** Takes a bundle, if there is room. Otherwise its lane repeats the attempts. */
+    boolean tryAdd(Mailbox lane, ToGroup.Bundle bundle, Host host) {
+        boolean hasRoom = size < MAX_ATTEMPTS
+                && context.memory().tryTakeAdmitted(HOLDER, bundle.attempts().length());
+        if (hasRoom) {
+            queue.add(new Waiting(lane, bundle, host));
+            size += bundle.count();
+        }
+        return hasRoom;
+    }
+
+    void stop() {
+        queue.forEach(Waiting::release);
+    }
+
+    /** Decides the oldest attempts, up to so many. Some go even into a full batch, or large commits could keep them out for ever. */
+    void decide(Batcher.Cut cut, int most) {
+        for (int left = most; left > 0 && (left == most || !cut.isFull()); table.clear()) {
+            for (Iterator<Waiting> next = queue.iterator(); table.size() < left && !table.isFull(); ) {
+                next.next().fillTable(left);
+            }
+            left -= table.size();
+            size -= table.size();
+            cut.draft().prefetch(table);
+            for (int row = 0; row < table.size(); ) {
+                Waiting oldest = queue.element();
+                row = oldest.decide(cut, row);
+                if (oldest.unread == 0) {
+                    queue.remove().release();
+                }
+            }
+        }
+    }
+
+    long lastCommit() {
+        return lastCommit;
+    }
+
+    /** Tells whether a commit from a bundle, later than the time, may write something that the claims read. */
+    boolean mayWriteAfter(long appliedTime, List<Claim> claims) {
+        for (int i = 0; lastCommit > appliedTime && i < claims.size(); i++) {
+            Claim claim = claims.get(i);
+            if (claim.mode() == Claim.Mode.READ
+                    && lastCommitByShare[claim.share() % SHARE_SLOTS] > appliedTime
+                    && (!(claim.span() instanceof Key key)
+                            || decider.mayHaveUnappliedWrite(claim.share(), key.hashCode()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void noteCommit(int row, long time) {
+        lastCommit = time;
+        for (int part = table.firstPart(row); part < table.partsThrough(row); part++) {
+            lastCommitByShare[table.share(part) % SHARE_SLOTS] = time;
+        }
+        commits.writeRaw(table.array(row), table.idStart(row), table.attemptIdEnd(row) - table.idStart(row))
+                .writeLong(time);
+    }
+
+    private final class Waiting {
+        private final Mailbox lane;
+        private final ToGroup.Bundle bundle;
+        private final Host host;
+        private final long arrivedAtMicros = context.nowMicros();
+        private int position;
+        private int unread;
+
+        /** Its attempts in the table end before this row. */
+        private int endRow;
+
+        Waiting(Mailbox lane, ToGroup.Bundle bundle, Host host) {
+            this.lane = lane;
+            this.bundle = bundle;
+            this.host = host;
+            position = bundle.attempts().offset();
+            unread = bundle.count();
+        }
+
+        void fillTable(int mostRows) {
+            for (; unread > 0 && table.size() < mostRows && !table.isFull(); unread--) {
+                position = table.add(bundle.attempts().array(), position);
+            }
+            endRow = table.size();
+        }
+
+        /** Decides its attempts in the table, and returns the row after them. */
+        int decide(Batcher.Cut cut, int firstRow) {
+            boolean isAdmitted = host.admits(bundle);
+            int traced = 0;
+            for (int row = firstRow; row < endRow; row++) {
+                crowding.onAttempt(lane.server(), table.origin(row));
+                long time = isAdmitted && table.isPlain(row) && host.admits(table, row)
+                        ? cut.draft().tryCommit(table, row)
+                        : 0;
+                if (time > 0) {
+                    noteCommit(row, time);
+                    traced += Trace.follows(table.origin(row), table.birth(row)) ? 1 : 0;
+                } else {
+                    // With an earlier rank it could spoil a turn that was granted while it waited here.
+                    BundledAttempt ranked =
+                            table.decode(row).rankedAt(context.clock().now());
+                    host.onValidate(lane, bundle.alone(ranked, context.group()));
+                    cut.takeNewlyQueued();
+                }
+            }
+            if (commits.size() > 0) {
+                answerAfter(cut, Slice.of(commits.takeArray()), traced);
+            }
+            return endRow;
+        }
+
+        private void answerAfter(Batcher.Cut cut, Slice answer, int traced) {
+            long cutAtMicros = cut.startMicros();
+            cut.whenApplied(unused -> {
+                host.onCommitted(lane, answer);
+                for (int i = 0; i < traced; i++) {
+                    context.trace().time(Trace.Stage.LEADER_BATCH, cutAtMicros - arrivedAtMicros);
+                    context.trace().time(Trace.Stage.LEADER_LOG, context.nowMicros() - cutAtMicros);
+                }
+            });
+        }
+
+        void release() {
+            context.memory().giveBack(HOLDER, bundle.attempts().length());
+        }
+    }
+}
