@@ -35,7 +35,8 @@ record GroupServices(
         MemoryBudget memory,
         Heap heap,
         Meters meters,
-        HistoryService history)
+        HistoryService history,
+        List<Loop> helpers)
         implements GroupService.Factory {
 
     @Override
@@ -46,6 +47,7 @@ record GroupServices(
                         group.number(),
                         group.bornAfter(),
                         loop,
+                        helpers.get(group.number() % helpers.size()),
                         clock,
                         paths,
                         roster,

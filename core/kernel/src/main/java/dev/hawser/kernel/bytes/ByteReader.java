@@ -44,6 +44,10 @@ public final class ByteReader {
         return itemsAllowed;
     }
 
+    public int remaining() {
+        return end - position;
+    }
+
     public boolean hasMore() {
         return position < end;
     }

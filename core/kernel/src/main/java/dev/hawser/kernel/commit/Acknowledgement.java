@@ -55,6 +55,13 @@ public sealed interface Acknowledgement {
     /** The births from the first number up to, and not including, the second. */
     record Births(long from, long to) {}
 
+    static void skip(ByteReader in) {
+        int ranges = in.readByte() - 1;
+        for (int numbers = ranges < 0 ? 1 : 2 * ranges; numbers > 0; numbers--) {
+            in.readVarint();
+        }
+    }
+
     static Acknowledgement read(ByteReader in) {
         int count = in.readByte() - 1;
         if (count < 0) {

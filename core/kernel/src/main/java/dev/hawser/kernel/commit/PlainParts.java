@@ -5,10 +5,8 @@ import dev.hawser.kernel.bytes.EncodedList;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.Write;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -177,41 +175,6 @@ public final class PlainParts extends AbstractList<Part> implements EncodedList 
     /** Tells whether a write is a {@link Write.Replace}, which is a patch with a condition. */
     public boolean isReplace(int write) {
         return array[startOf(write)] == Write.REPLACE;
-    }
-
-    public Write write(int write) {
-        return Write.read(readerAt(startOf(write)));
-    }
-
-    public Change change(int write) {
-        Write decodedWrite = write(write);
-        return decodedWrite instanceof Write.Replace replace
-                ? new Change.Patch(replace.key(), replace.fields())
-                : (Change) decodedWrite;
-    }
-
-    /** Reads from the memory that deciding it will need. */
-    public int load() {
-        int end = endOf(partCount - 1);
-        return rows[rows.length - 1] + array[offset] + array[(offset + end) / 2] + array[end - 1];
-    }
-
-    /** Returns the length of the encoding of one of a part's writes. */
-    public int bytesOf(int part, int write) {
-        return (write + 1 < itemsThrough(part) ? startOf(write + 1) : endOf(part)) - startOf(write);
-    }
-
-    /** Returns the writes of a part that has some, as a {@link LogEntry} has its changes. */
-    public Slice changes(int part) {
-        int start = startOf(firstWrite(part));
-        var changes = new Slice(array, start, endOf(part) - start);
-        for (int write = firstWrite(part); write < itemsThrough(part); write++) {
-            if (isReplace(write)) {
-                changes = changes.offset() == 0 ? changes : Slice.of(Arrays.copyOfRange(array, start, endOf(part)));
-                changes.array()[startOf(write) - start] = ChangeCursor.PATCH;
-            }
-        }
-        return changes;
     }
 
     int heldBytes() {

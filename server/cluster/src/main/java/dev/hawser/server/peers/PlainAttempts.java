@@ -1,9 +1,11 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.Write;
 import java.util.Arrays;
 
@@ -77,6 +79,12 @@ public final class PlainAttempts {
         in.startOn(array, position, array.length);
         int start = in.skipBytes();
         int end = in.position();
+        add(array, start, end);
+        return end;
+    }
+
+    /** Adds the {@link BundledAttempt} that is a part of an array. */
+    public void add(byte[] array, int start, int end) {
         in.startOn(array, start, end);
         arrays[size] = array;
         starts[size] = start;
@@ -99,7 +107,6 @@ public final class PlainAttempts {
             itemCount = firstReads[partCount];
         }
         firstParts[++size] = partCount;
-        return end;
     }
 
     private boolean addParts() {
@@ -268,6 +275,22 @@ public final class PlainAttempts {
     /** Returns the number of items in this part and those before it. */
     public int itemsThrough(int part) {
         return firstReads[part + 1];
+    }
+
+    /** Writes a part that has writes as a share's number and a {@link LogEntry}. A replace, whose condition has been checked, becomes a patch. */
+    public void writeEntry(int attempt, int part, long time, ByteWriter out) {
+        byte[] array = arrays[attempt];
+        int start = writeStart(firstWrite(part));
+        int end = writeEnd(itemsThrough(part) - 1);
+        out.writeVarint(share(part))
+                .writeVarint(time)
+                .writeRaw(array, idStart(attempt), txIdEnd(attempt) - idStart(attempt))
+                .writeBytes(array, start, end);
+        for (int write = firstWrite(part); write < itemsThrough(part); write++) {
+            if (array[writeStart(write)] == Write.REPLACE) {
+                out.array()[out.size() - end + writeStart(write)] = ChangeCursor.PATCH;
+            }
+        }
     }
 
     // Items.

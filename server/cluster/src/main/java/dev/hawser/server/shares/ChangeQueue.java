@@ -62,12 +62,14 @@ public final class ChangeQueue {
         for (int i = 0; i < count; i++) {
             ChangeCursor change = changes[i];
             ShareObjects share = shareById.apply(shares[i]);
-            share.editor().seek(change.array(), change.keyStart(), change.keyEnd(), hashes[i]);
-            if (observer != null) {
-                observer.beforeChange(
-                        shares[i], times[i], change, share.editor().lend(workpiece));
+            synchronized (share) {
+                share.editor().seek(change.array(), change.keyStart(), change.keyEnd(), hashes[i]);
+                if (observer != null) {
+                    observer.beforeChange(
+                            shares[i], times[i], change, share.editor().lend(workpiece));
+                }
+                share.applyToSought(change, times[i], workpiece);
             }
-            share.applyToSought(change, times[i], workpiece);
             change.release();
         }
         workpiece.setAbsent();

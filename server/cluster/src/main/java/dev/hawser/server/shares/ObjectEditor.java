@@ -1,6 +1,7 @@
 package dev.hawser.server.shares;
 
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.keys.TreeEditor;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A share's objects as one thread changes them. They are packed into {@link Page}s, and a tree has the pages' numbers by their bounds.
  * A number stays with a page when that is copied.
  *
- * <p><b>An overwrite touches no tree and allocates nothing.</b> The {@link PageHints} lead to the page, and the record is replaced where it
+ * <p><b>An overwrite touches no tree and allocates nothing.</b> The {@link PageIndex} leads to the page, and the record is replaced where it
  * lies. The tree also has each page's newest time, for validating ranges. Those times lag until a range needs them.
  *
  * <p><b>Freezing takes constant time.</b> A counter rises at each freeze, and a page is stamped with it when it is written. A page whose
@@ -28,19 +29,16 @@ public final class ObjectEditor implements Workspace {
     /** Bringing so many pages' times into the tree takes a few milliseconds. */
     private static final int MAX_LAGGING = 8192;
 
-    /** So does noting so many hints anew. A larger share gets its hints back as its pages are searched for. */
-    private static final int MAX_HINTS_AT_ONCE = 100_000;
-
     private final TreeEditor<Integer> tree;
     private final PagesByNumber pages;
 
     /** The objects that are too large for a page. */
     private final TreeEditor<byte[]> apart;
 
-    /** A fork serves for a few writes, so it has no use for hints, or for the times in its tree. */
+    /** A fork serves for a few writes, so it has no use for an index, or for the times in its tree. */
     private final boolean isFork;
 
-    private final PageHints hints = new PageHints();
+    private final PageIndex byHash = new PageIndex();
     private final Numbers freeNumbers = new Numbers();
     private final Numbers lagging = new Numbers();
 
@@ -50,7 +48,7 @@ public final class ObjectEditor implements Workspace {
     private long frozenStamp;
     private long caughtUpStamp;
 
-    // Where the last seek ended. An absent key has the index that it would take.
+    // Where the last seek ended. An absent key gets a page and an index only when it is put.
     private byte[] page = Page.NONE;
     private int index;
     private int hash;
@@ -133,51 +131,39 @@ public final class ObjectEditor implements Workspace {
     boolean seek(byte[] array, int from, int to, int keyHash) {
         hash = keyHash;
         keyBytes = to - from;
-        page = pages.get(hints.guess(keyHash));
-        index = Page.find(page, array, from, to, keyHash);
-        isPresent = index >= 0;
-        if (!isPresent) {
-            search(Key.wrap(to - from == array.length ? array : Arrays.copyOfRange(array, from, to)));
+        isPresent = false;
+        for (int place = byHash.first(keyHash); place >= 0; place = byHash.next(place)) {
+            if (seekIn(pages.get(byHash.numberAt(place)), array, from, to)) {
+                return true;
+            }
         }
+        absentKey = Key.wrap(to - from == array.length ? array : Arrays.copyOfRange(array, from, to));
+        return byHash.size() < size && seekIn(table().pageFor(absentKey), array, from, to);
+    }
+
+    private boolean seekIn(byte[] candidate, byte[] array, int from, int to) {
+        page = candidate;
+        index = Page.find(page, array, from, to, hash);
+        isPresent = index >= 0;
         return isPresent;
     }
 
-    PageHints hints() {
-        return hints;
+    PageIndex index() {
+        return byHash;
     }
 
-    byte[] page(int number) {
-        return pages.get(number);
+    PagesByNumber pages() {
+        return pages;
     }
 
     void prefetchTree(Key key, Prefetcher prefetcher) {
         prefetcher.add(tree, key);
     }
 
+    /** Goes to the key by way of the tree, and so also finds the place that it would take. */
     private void search(Key key) {
-        page = table().pageFor(key);
-        index = Page.find(page, key.bytes(), 0, key.length(), hash);
-        isPresent = index >= 0;
-        if (!isPresent) {
+        if (!seekIn(table().pageFor(key), key.bytes(), 0, key.length())) {
             index = Page.countBelow(page, key);
-            absentKey = key;
-        } else {
-            // Its neighbours have mostly lost their hints for the same reason.
-            noteHints(page);
-        }
-    }
-
-    private void noteHints(byte[] noted) {
-        for (int each = 0; !isFork && each < Page.count(noted); each++) {
-            hints.note(Page.hash(noted, each), Page.number(noted));
-        }
-    }
-
-    private void fitHints() {
-        if (!isFork && hints.fit(size) && size <= MAX_HINTS_AT_ONCE) {
-            for (int number = 1; number < pages.nextNumber(); number++) {
-                noteHints(pages.get(number));
-            }
         }
     }
 
@@ -254,14 +240,55 @@ public final class ObjectEditor implements Workspace {
         releaseIfApart();
         if (length <= room && room <= length + length / 8 + Long.BYTES) {
             own();
+        } else if (isPresent) {
+            makeRoom(Page.key(page, index), length);
         } else {
-            makeRoom(isPresent ? Page.key(page, index) : absentKey, length);
+            search(absentKey);
+            makeRoom(absentKey, length);
         }
         Page.setTime(page, index, latest);
         Page.setObject(page, index, object, from, to);
         if (to - from > Page.MAX_OBJECT_BYTES) {
             apart.put(Page.key(page, index), Arrays.copyOfRange(object, from, to));
         }
+    }
+
+    /** Goes to the last page. */
+    void seekEnd() {
+        page = table().pageFor(KeyRange.ALL.to());
+    }
+
+    /** Tells whether a key is above all others. It must be at the last page. */
+    boolean isBeyondEnd(byte[] array, int from, int to) {
+        return Page.count(page) == 0 || Page.compare(page, Page.count(page) - 1, array, from, to) < 0;
+    }
+
+    /**
+     * Adds such a key with an object that fits into a page, and stays at the last page. Unlike {@link #put}, it neither searches nor copies pages.
+     *
+     * @param moreBytes about how much more will be added in this way
+     */
+    void append(byte[] array, int keyStart, int keyEnd, long time, int from, int to, int moreBytes) {
+        int length = Page.recordBytes(keyEnd - keyStart, to - from);
+        int needed = Page.bytesFor(length);
+        if (needed <= Page.gapBytes(page)) {
+            own();
+        } else {
+            if (Page.gapBytes(page) > page.length / 8) {
+                install(part(Page.bound(page), 0, Page.count(page)), page);
+            }
+            int bytes = Math.max(needed, Math.min(Page.fullBytes(keyEnd - keyStart), needed + moreBytes));
+            Key bound = Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
+            page = install(Page.create(bound, bytes - bytes % needed), Page.NONE);
+        }
+        int last = Page.count(page);
+        int keyHash = KeyHash.of(array, keyStart, keyEnd);
+        Page.insert(page, last, keyHash, length);
+        Page.setKey(page, last, array, keyStart, keyEnd);
+        Page.setTime(page, last, time);
+        Page.setObject(page, last, array, from, to);
+        byHash.add(keyHash, Page.number(page));
+        size++;
     }
 
     private void releaseIfApart() {
@@ -295,13 +322,12 @@ public final class ObjectEditor implements Workspace {
             rebuild(others + needed + gap - gap % needed);
         }
         Page.insert(page, index, hash, length);
-        Page.setKey(page, index, key);
+        Page.setKey(page, index, key.bytes(), 0, key.length());
         if (!isPresent) {
             size++;
             appendedTo = isLast ? Page.number(page) : 0;
-            fitHints();
             if (!isFork) {
-                hints.note(hash, Page.number(page));
+                byHash.add(hash, Page.number(page));
             }
         }
     }
@@ -312,6 +338,7 @@ public final class ObjectEditor implements Workspace {
             return;
         }
         size--;
+        byHash.remove(hash, Page.number(page));
         releaseIfApart();
         int others = bytesOfOthers();
         if (others == 0) {
@@ -380,7 +407,10 @@ public final class ObjectEditor implements Workspace {
     private void split(int cut, Key key) {
         int count = Page.count(page);
         install(part(Page.bound(page), 0, cut), page);
-        noteHints(install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE));
+        byte[] upper = install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE);
+        for (int each = 0; each < count - cut; each++) {
+            byHash.move(Page.hash(upper, each), Page.number(page), Page.number(upper));
+        }
     }
 
     private byte[] part(Key bound, int from, int to) {
@@ -416,7 +446,7 @@ public final class ObjectEditor implements Workspace {
         releasedBytes += Page.stamp(page) <= frozenStamp ? page.length : 0;
         pages.set(Page.number(page), Page.NONE);
         freeNumbers.push(Page.number(page));
-        fitHints();
+
         page = Page.NONE;
     }
 

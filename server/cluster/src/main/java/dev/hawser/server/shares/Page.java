@@ -93,7 +93,11 @@ final class Page {
 
     /** Returns how many bytes of slots and records it may have, if it has several. Long keys get more, as their bounds are long too. */
     static int fullBytes(byte[] page) {
-        return FULL_BYTES + 8 * (page.length - intAt(page, BOUND_START));
+        return fullBytes(page.length - intAt(page, BOUND_START));
+    }
+
+    static int fullBytes(int boundBytes) {
+        return FULL_BYTES + 8 * boundBytes;
     }
 
     static int slotsEnd(byte[] page) {
@@ -226,11 +230,11 @@ final class Page {
         INTS.set(page, COUNT, count);
     }
 
-    /** Begins a record in a new slot's room. */
-    static void setKey(byte[] page, int index, Key key) {
+    /** Begins a record in a new slot's room, with the key that is in a part of an array. */
+    static void setKey(byte[] page, int index, byte[] key, int from, int to) {
         int start = start(page, index);
-        INTS.set(page, start + LENGTHS, key.length());
-        System.arraycopy(key.bytes(), 0, page, start + KEY, key.length());
+        INTS.set(page, start + LENGTHS, to - from);
+        System.arraycopy(key, from, page, start + KEY, to - from);
     }
 
     static void setTime(byte[] page, int index, long time) {
@@ -264,7 +268,7 @@ final class Page {
         LONGS.set(page, NEWEST, Math.max(newest(page), time));
     }
 
-    private static int compare(byte[] page, int index, byte[] key, int from, int to) {
+    static int compare(byte[] page, int index, byte[] key, int from, int to) {
         int start = start(page, index);
         return Arrays.compareUnsigned(page, start + KEY, keyEnd(page, start), key, from, to);
     }

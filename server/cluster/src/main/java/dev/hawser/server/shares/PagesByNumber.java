@@ -37,6 +37,14 @@ final class PagesByNumber {
         return blocks[known >>> BLOCK_BITS][known & (BLOCK_SIZE - 1)];
     }
 
+    /** Returns the page, or else some other. Any thread may call it. */
+    byte[] guess(int number) {
+        byte[][][] all = blocks;
+        byte[][] block = all[Math.min(number >>> BLOCK_BITS, all.length - 1)];
+        byte[] page = block == null ? null : block[number & (block.length - 1)];
+        return page == null ? Page.NONE : page;
+    }
+
     /** Returns the lowest number that has never been set. */
     int nextNumber() {
         return count;

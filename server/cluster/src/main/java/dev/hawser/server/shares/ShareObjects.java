@@ -10,14 +10,18 @@ import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The current objects of one share, and its recent deletes. No older version is kept: the time of each key's last
  * write is enough to validate a read, and to work out the net change since any view.
+ *
+ * <p>One thread at a time uses it, with one exception. While that applies a {@link ChangeQueue} or forgets deletes, another may look up
+ * single keys, and read the numbers that sum it up.
  */
 public final class ShareObjects implements ShareView {
-    /** Its time, slot and hint, and its part of its page's gap and of the tree. */
+    /** Its time, slot and entry in the index, and its part of its page's gap and of the tree. */
     private static final int HELD_BYTES_PER_ENTRY = 80;
 
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
@@ -32,7 +36,7 @@ public final class ShareObjects implements ShareView {
     private final TreeEditor<Boolean> deletes = new TreeEditor<>();
 
     private long lastWrite;
-    private long horizon;
+    private volatile long horizon;
     private int largestBytes;
     private long heldBytes;
     private long deleteBytes;
@@ -67,13 +71,18 @@ public final class ShareObjects implements ShareView {
     }
 
     @Override
-    public byte @Nullable [] objectAt(Key key) {
+    public synchronized byte @Nullable [] objectAt(Key key) {
         return objects.get(key);
     }
 
     @Override
-    public int sizeOf(Key key) {
+    public synchronized int sizeOf(Key key) {
         return objects.sizeOf(key);
+    }
+
+    /** Tells whether the key that is in a part of an array is present. */
+    public synchronized boolean has(byte[] array, int from, int to, int hash) {
+        return objects.seek(array, from, to, hash);
     }
 
     @Override
@@ -91,7 +100,7 @@ public final class ShareObjects implements ShareView {
         return lastWrite;
     }
 
-    @Override
+    /** Returns the time of the newest forgotten delete. */
     public long horizon() {
         return horizon;
     }
@@ -154,11 +163,11 @@ public final class ShareObjects implements ShareView {
     }
 
     @Override
-    public long lastWriteOf(Key key) {
+    public synchronized long lastWriteOf(Key key) {
         return objects.seek(key) ? objects.time() : deletes.timeOf(key);
     }
 
-    public void forgetDeletesThrough(long time) {
+    public synchronized void forgetDeletesThrough(long time) {
         for (Key key : deletes.keysThrough(time)) {
             horizon = Math.max(horizon, deletes.timeOf(key));
             forgetDelete(key);
@@ -174,18 +183,41 @@ public final class ShareObjects implements ShareView {
     public void load(ByteReader chunk) {
         lastWrite = chunk.readVarint();
         horizon = chunk.readVarint();
+        objects.seekEnd();
+        byte[] array = chunk.array();
         while (chunk.hasMore()) {
-            Key key = Key.read(chunk);
+            int keyBytes = Key.readLength(chunk);
+            int keyStart = chunk.position();
+            chunk.skip(keyBytes);
+            int keyEnd = chunk.position();
             long time = chunk.readVarint();
-            Slice object = chunk.readBoolean() ? chunk.readSlice() : null;
-            count(key.length(), objects.sizeOf(key), object == null ? -1 : object.length());
-            forgetDelete(key);
-            if (object != null) {
-                objects.put(time, object.array(), object.offset(), chunk.position());
-            } else {
-                objects.remove();
-                rememberDelete(key, time);
+            int start = chunk.readBoolean() ? chunk.skipBytes() : -1;
+            int end = chunk.position();
+            if (start < 0 || end - start > Page.MAX_OBJECT_BYTES || !objects.isBeyondEnd(array, keyStart, keyEnd)) {
+                replace(
+                        Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)),
+                        time,
+                        start < 0 ? null : new Slice(array, start, end - start));
+                objects.seekEnd();
+                continue;
             }
+            count(keyBytes, -1, end - start);
+            // A record takes a little more room in a page than in a chunk.
+            objects.append(array, keyStart, keyEnd, time, start, end, chunk.remaining() / 4 * 5);
+            if (deletes.size() > 0) {
+                forgetDelete(Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)));
+            }
+        }
+    }
+
+    private void replace(Key key, long time, @Nullable Slice object) {
+        count(key.length(), objects.sizeOf(key), object == null ? -1 : object.length());
+        forgetDelete(key);
+        if (object != null) {
+            objects.put(time, object.array(), object.offset(), object.offset() + object.length());
+        } else {
+            objects.remove();
+            rememberDelete(key, time);
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 /**
  * Brings into the processor's cache what some coming look-ups in shares will need. It changes nothing, and can only save time.
  *
- * <p>A look-up in a large heap waits for memory several times in a row: for the share, the hint, the page's slots and the record. The waits
+ * <p>A look-up in a large heap waits for memory several times in a row: for the share, its index, the page's slots and the record. The waits
  * of different look-ups can overlap, but only if their loads lie close together with no hard branch between them. So each kind of load has
  * a short loop of its own. See {@code journal/one-log/store.md}.
  */
@@ -54,62 +54,54 @@ public final class SharePrefetcher {
         }
     }
 
-    /** Does the same for a key that may well be absent, and is then searched for in the tree. */
-    public void add(int share, Key key) {
-        if (!isFull()) {
-            keys[count] = key;
-            add(share, key.hashCode());
-        }
-    }
-
-    /** Loads what the look-ups will need, and forgets them. */
+    /** Loads what the look-ups will need, and forgets them. Another thread may be changing the shares. */
     public void run() {
-        loadHinted();
-        loadUnhinted();
+        loadIndexed();
+        clear();
     }
 
     /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
     void run(ChangeCursor[] changes) {
-        loadHinted();
+        loadIndexed();
         for (int i = 0; i < count; i++) {
             if (starts[i] == 0 || changes[i].isDelete()) {
                 keys[i] = changes[i].key();
                 shares[i].prefetchDelete(keys[i], trees);
             }
         }
-        loadUnhinted();
+        loadAbsent();
     }
 
-    private void loadUnhinted() {
-        int unhinted = 0;
+    private void loadAbsent() {
+        int absent = 0;
         for (int i = 0; i < count; i++) {
             if (starts[i] == 0 && keys[i] != null) {
                 shares[i].editor().prefetchTree(keys[i], trees);
-                shares[unhinted] = shares[i];
-                keys[unhinted++] = keys[i];
+                shares[absent] = shares[i];
+                keys[absent++] = keys[i];
             }
         }
         trees.run();
-        for (int i = 0; i < unhinted; i++) {
+        for (int i = 0; i < absent; i++) {
             pages[i] = shares[i].editor().table().pageFor(keys[i]);
         }
-        loadWhole(unhinted);
+        loadWhole(absent);
         clear();
     }
 
-    private void loadHinted() {
+    private void loadIndexed() {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             shares[i] = shareById.apply(ids[i]);
         }
         for (int i = 0; i < count; i++) {
-            sum += (int) shares[i].releasedBytes() + shares[i].editor().hints().load(hashes[i]);
+            sum += (int) shares[i].releasedBytes() + shares[i].editor().index().load(hashes[i]);
         }
         for (int i = 0; i < count; i++) {
-            numbers[i] = shares[i].editor().hints().guess(hashes[i]);
+            numbers[i] = shares[i].editor().index().guess(hashes[i]);
         }
         for (int i = 0; i < count; i++) {
-            pages[i] = shares[i].editor().page(numbers[i]);
+            pages[i] = shares[i].editor().pages().guess(numbers[i]);
         }
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
@@ -118,8 +110,9 @@ public final class SharePrefetcher {
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
             int index = Page.nextWithHash(page, 0, hashes[i]);
-            starts[i] = index < 0 ? 0 : Page.start(page, index);
-            lengths[i] = index < 0 ? 1 : Page.room(page, index);
+            // A slot that is being moved can have any value.
+            starts[i] = index < 0 ? 0 : Math.min(Page.start(page, index), page.length - 1);
+            lengths[i] = index < 0 ? 1 : Math.max(1, Math.min(Page.room(page, index), page.length - starts[i]));
         }
         for (int i = 0; i < count; i++) {
             sum += load((byte[]) pages[i], starts[i], lengths[i]);

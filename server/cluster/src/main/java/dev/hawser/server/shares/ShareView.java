@@ -26,9 +26,6 @@ public interface ShareView {
     /** Returns the time of the key's last write or delete, or 0 if none is remembered. */
     long lastWriteOf(Key key);
 
-    /** Returns the time of the newest forgotten delete. */
-    long horizon();
-
     /** Returns a size that no object exceeds. Replicas may differ in it, so it may only spare a look-up. */
     long largestBytes();
 

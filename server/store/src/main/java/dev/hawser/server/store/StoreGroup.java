@@ -32,6 +32,7 @@ import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class StoreGroup {
     private final long bornAfter;
     private final FeedTail tail;
     private final ReplicaHistory history;
+    private final Executor helper;
     private GroupState state;
     private @Nullable Replica replica;
     private @Nullable Leader leader;
@@ -66,11 +68,12 @@ public final class StoreGroup {
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
 
-    /** Makes a replica of a group that judges only ids born after the given time by itself. */
+    /** Makes a replica of a group that judges only ids born after the given time by itself. The helper is a second thread for its objects. */
     public StoreGroup(
             int group,
             long bornAfter,
             Loop loop,
+            Executor helper,
             ClusterClock clock,
             Paths paths,
             Roster roster,
@@ -80,6 +83,7 @@ public final class StoreGroup {
             Meters meters,
             ReplicaHistory history) {
         this.history = history;
+        this.helper = helper;
         this.bornAfter = bornAfter;
         context = new GroupContext(
                 group,
@@ -95,6 +99,7 @@ public final class StoreGroup {
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
         state.recordIn(history);
+        state.shareWorkWith(helper, context.settings().handOverBytes());
     }
 
     public StateMachine machine() {
@@ -192,6 +197,7 @@ public final class StoreGroup {
         if (tidying != null) {
             tidying.cancel();
         }
+        state.catchUp();
         history.close();
         context.heap().forgetReplica(context.group());
         context.courier().close(Mailbox.Kind.GROUP, context.group());
@@ -277,6 +283,7 @@ public final class StoreGroup {
             // Only the leader knows of the noes that need no record.
             countDenials(leader != null ? leader.onApplied(result) : result.votes());
             if (state.isFinal()) {
+                state.catchUp();
                 isEndOfHistorySynced = history.sync();
             }
             if (state.isFinal() && leader != null) {
@@ -322,9 +329,11 @@ public final class StoreGroup {
                 public void install(long index) {
                     invariant(leader == null, "a leader is given a checkpoint");
                     droppedBytesOfEarlierStates += state.droppedBytes();
+                    state.catchUp();
                     state = restored;
                     stopFollowing();
                     state.recordIn(history);
+                    state.shareWorkWith(helper, context.settings().handOverBytes());
                     noteRetiredGroups();
                     tail.clear();
                     countData();

@@ -23,6 +23,7 @@ import java.time.Duration;
  * @param crowdedCommits a sole data group can be crowded while so many commits in a tick join a batch that has one already
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
+ * @param handOverBytes a second thread changes the objects of more than so many bytes of commits. Fewer cost less than waking it
  */
 public record StoreSettings(
         long shortRetentionMicros,
@@ -40,7 +41,8 @@ public record StoreSettings(
         int pipelinedCommands,
         int crowdedCommits,
         int feedTailBytes,
-        int chunkBytes) {
+        int chunkBytes,
+        int handOverBytes) {
 
     public StoreSettings {
         if (shortRetentionMicros > longRetentionMicros) {
@@ -69,7 +71,8 @@ public record StoreSettings(
             /* pipelinedCommands= */ 128,
             /* crowdedCommits= */ 200,
             /* feedTailBytes= */ 8 << 20,
-            /* chunkBytes= */ 512 << 10);
+            /* chunkBytes= */ 512 << 10,
+            /* handOverBytes= */ 2 << 10);
 
     /** Returns how often a replica looks at the age of its outcomes. */
     public long agingPeriodMicros() {

@@ -61,7 +61,8 @@ final class ServerTunings {
                 /* pipelinedCommands= */ dice.oneOf(1, 3, 1_000),
                 /* crowdedCommits= */ dice.oneOf(0, 1, 1_000_000),
                 /* feedTailBytes= */ (int) dice.scaled(1, 1 << 24),
-                /* chunkBytes= */ (int) dice.scaled(1, 1 << 20));
+                /* chunkBytes= */ (int) dice.scaled(1, 1 << 20),
+                /* handOverBytes= */ (int) dice.scaled(1, 1 << 12));
     }
 
     private static GatewaySettings drawGateway(GatewaySettings usual, Dice dice) {

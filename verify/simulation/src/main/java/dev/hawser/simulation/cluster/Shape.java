@@ -194,7 +194,8 @@ public record Shape(
                 dice.oneOf(1, 2, usual.pipelinedCommands()),
                 dice.oneOf(0, 0, 0, 1, 1, usual.crowdedCommits()),
                 (int) dice.scaled(500, 200_000),
-                (int) dice.scaled(64, 8_000));
+                (int) dice.scaled(64, 8_000),
+                dice.oneOf(0, 0, 100, usual.handOverBytes()));
     }
 
     private static GatewaySettings drawGateway(Dice dice) {

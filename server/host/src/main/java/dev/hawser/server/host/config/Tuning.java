@@ -61,7 +61,8 @@ public record Tuning(StoreSettings store, HistorySettings history, GatewaySettin
                         store.pipelinedCommands(),
                         store.crowdedCommits(),
                         feedTailBytes(store.feedTailBytes()),
-                        store.chunkBytes()),
+                        store.chunkBytes(),
+                        store.handOverBytes()),
                 history(settings),
                 gateway.withBeat(Micros.ofMillis(beatMillis))
                         .withTurns(Micros.ofMillis(turnMillis), Micros.ofMillis(longTurnMillis))

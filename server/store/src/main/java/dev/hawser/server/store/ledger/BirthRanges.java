@@ -27,6 +27,11 @@ final class BirthRanges {
         return (lowerEnd < 0 ? 0 : lower.size()) + edgeCount / 2;
     }
 
+    /** Reads from the memory that the next acknowledgement will need. */
+    long load() {
+        return edges[0];
+    }
+
     boolean contains(long birth) {
         return endOfRangeAt(birth) > birth;
     }
@@ -42,6 +47,10 @@ final class BirthRanges {
     }
 
     void add(long from, long to) {
+        if (edgeCount > 0 && edges[edgeCount - 2] <= from && from <= edges[edgeCount - 1]) {
+            edges[edgeCount - 1] = Math.max(edges[edgeCount - 1], to);
+            return;
+        }
         if (from > lowerEnd) {
             addToTop(from, to);
             sink(edgeCount > MAX_TOP_EDGES ? 2 : 0);

@@ -3,11 +3,13 @@ package dev.hawser.server.store.ledger;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.store.log.CommitCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -117,9 +119,39 @@ public final class Ledger {
         return reason == null ? null : new Vote.No(Denial.of(reason));
     }
 
-    /** Brings into the processor's cache what is about to be asked or recorded of these ids. */
-    public void prefetch(List<TxId> ids) {
-        libraryIds.prefetch(ids);
+    /** Tells whether nothing at all has been said of an id, so that {@link #voteOn} has no word on any of its attempts. */
+    public boolean isUnused(long owner, long origin, long birth) {
+        return birth >= floor
+                && libraryIds.isUnused(owner, origin, birth)
+                && !hasLoggedVerdicts(owner, origin, birth)
+                && (birth > fencedThrough || !isBehindWideFence(new TxId(owner, origin, birth)));
+    }
+
+    private boolean hasLoggedVerdicts(long owner, long origin, long birth) {
+        return !logs.isEmpty()
+                && !loggedVerdictsOn(new TxId(owner, origin, birth)).isEmpty();
+    }
+
+    /**
+     * Records a commit in one group that is the first verdict on an id of the library, and tells whether it is such a one. If not, it may
+     * still have taken the acknowledgement.
+     */
+    public boolean tryRecordUsual(CommitCursor commit, ByteReader acknowledgement) {
+        return commit.groupCount() == 1
+                && commit.number() <= Attempt.ADOPTED_BASE
+                && (commit.birth() > fencedThrough
+                        || !hasLoggedVerdicts(commit.owner(), commit.origin(), commit.birth()))
+                && libraryIds.tryRecordUsual(commit, acknowledgement);
+    }
+
+    /** Brings into the processor's cache what is about to be asked of an id of this origin. */
+    public void prefetch(long origin) {
+        libraryIds.prefetch(origin);
+    }
+
+    /** Does the same for an id whose commit is about to be recorded. */
+    public void prefetchToRecord(long origin) {
+        libraryIds.prefetchToRecord(origin);
     }
 
     /** Returns the time at which some attempt of the id committed, or 0 if there is no record of that. */

@@ -4,9 +4,12 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Acknowledgement.Births;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.Decided;
+import dev.hawser.server.store.log.CommitCursor;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -27,6 +30,7 @@ final class LibraryIds {
     private static final int BYTES_PER_ORIGIN = 256;
     private static final int BYTES_PER_RANGE = 88;
     private static final int BYTES_PER_VERDICT = 112;
+    private static final int MAX_CACHED = 1 << 14;
 
     /** The kinds of item in a checkpoint. */
     private enum Item {
@@ -43,9 +47,20 @@ final class LibraryIds {
         final long owner;
         final long number;
 
+        /** No higher birth has a verdict or has been delivered. */
+        long highestBirth = -1;
+
         OfOrigin(TxId id) {
             owner = id.owner();
             number = id.origin();
+        }
+
+        boolean isUnused(long birth) {
+            return birth > highestBirth || (!delivered.contains(birth) && verdicts.get(birth) == null);
+        }
+
+        void include(long birth) {
+            highestBirth = Math.max(highestBirth, birth);
         }
 
         long heldBytes() {
@@ -60,8 +75,8 @@ final class LibraryIds {
     private final Map<Origin, OfOrigin> origins = new HashMap<>();
     private long heldBytes;
 
-    /** The origin that was found last. Each vote and each commit asks for it several times. */
-    private @Nullable OfOrigin latest;
+    /** Origins that have been found, by their hashes. The map would take three more waits for memory. */
+    private @Nullable OfOrigin[] cache = new OfOrigin[1];
 
     @SuppressWarnings("UnusedVariable")
     private long loaded;
@@ -75,6 +90,32 @@ final class LibraryIds {
         return origin != null && origin.delivered.contains(id.birth());
     }
 
+    /** Tells whether the id has neither a verdict nor been delivered. */
+    boolean isUnused(long owner, long number, long birth) {
+        OfOrigin origin = find(owner, number);
+        return origin == null || origin.isUnused(birth);
+    }
+
+    /** See {@link Ledger#tryRecordUsual}. */
+    boolean tryRecordUsual(CommitCursor commit, ByteReader acknowledgement) {
+        OfOrigin origin = find(commit.owner(), commit.origin());
+        int ranges = acknowledgement.readByte() - 1;
+        if (origin == null || ranges < 0) {
+            return false;
+        }
+        for (; ranges > 0; ranges--) {
+            long from = acknowledgement.readVarint();
+            acknowledge(origin, from, from + acknowledgement.readVarint());
+        }
+        if (!origin.isUnused(commit.birth())) {
+            return false;
+        }
+        origin.verdicts.addCommit(commit.birth(), commit.number(), commit.time(), commit.digest());
+        origin.include(commit.birth());
+        heldBytes += BYTES_PER_VERDICT;
+        return true;
+    }
+
     /** Returns the id's commit, or else the denial of its latest attempt, or null. */
     @Nullable
     Verdict verdictOn(TxId id) {
@@ -86,18 +127,24 @@ final class LibraryIds {
     /** Takes an acknowledgement, which also shows that the origin is the library's. */
     void acknowledge(TxId id, Acknowledgement.Delivered acknowledgement) {
         OfOrigin origin = originOf(id);
-        heldBytes -= origin.heldBytes();
         for (Births range : acknowledgement.ranges()) {
-            long newFrom = origin.delivered.endOfRangeAt(range.from());
-            if (newFrom < range.to()) {
-                origin.delivered.add(range.from(), range.to());
-                origin.verdicts.remove(
-                        newFrom,
-                        range.to() - 1,
-                        shared -> partners.keepIfNeeded(Origin.of(id).idBornAt(shared.birth()), shared));
-            }
+            acknowledge(origin, range.from(), range.to());
         }
-        heldBytes += origin.heldBytes();
+    }
+
+    private void acknowledge(OfOrigin origin, long from, long to) {
+        long newFrom = origin.delivered.endOfRangeAt(from);
+        if (newFrom < to) {
+            heldBytes -= origin.heldBytes();
+            origin.delivered.add(from, to);
+            origin.include(to - 1);
+            List<Verdict> shared = origin.verdicts.remove(newFrom, to - 1);
+            for (int i = 0; i < shared.size(); i++) {
+                partners.keepIfNeeded(
+                        new TxId(origin.owner, origin.number, shared.get(i).birth()), shared.get(i));
+            }
+            heldBytes += origin.heldBytes();
+        }
     }
 
     /** Takes a commit or a denial, unless the origin is not known to be the library's or the id has committed before. Tells whether it did. */
@@ -114,6 +161,7 @@ final class LibraryIds {
         Verdict earlier = origin.verdicts.get(id.birth());
         if (earlier == null) {
             origin.verdicts.add(verdict);
+            origin.include(id.birth());
             heldBytes += BYTES_PER_VERDICT;
         } else if (earlier.isCommit()) {
             return false;
@@ -125,7 +173,7 @@ final class LibraryIds {
 
     /** A commit that is still here has not been delivered, so it stays until the long floor has passed it too. */
     void forget(long floor, long longFloor) {
-        latest = null;
+        Arrays.fill(cache, null);
         partners.forgetBelow(floor);
         origins.values().removeIf(origin -> {
             origin.delivered.forgetBelow(floor);
@@ -202,29 +250,38 @@ final class LibraryIds {
             } else {
                 OfOrigin origin = originOf(id);
                 if (item == Item.RANGE) {
-                    heldBytes -= origin.heldBytes();
-                    origin.delivered.add(id.birth(), chunk.readVarint());
-                    heldBytes += origin.heldBytes();
+                    acknowledge(origin, id.birth(), chunk.readVarint());
                 }
             }
         }
     }
 
-    /** Looks up all the ids' origins in one short loop, so that the waits for memory overlap. */
-    void prefetch(List<TxId> ids) {
-        for (TxId id : ids) {
-            OfOrigin origin = find(id);
-            if (origin != null) {
-                loaded += origin.verdicts.load() + origin.delivered.endOfRangeAt(Long.MAX_VALUE);
-            }
-        }
+    void prefetch(long number) {
+        OfOrigin origin = cache[placeOf(number)];
+        loaded += origin == null ? 0 : origin.highestBirth;
+    }
+
+    void prefetchToRecord(long number) {
+        OfOrigin origin = cache[placeOf(number)];
+        loaded += origin == null ? 0 : origin.verdicts.load() + origin.delivered.load();
+    }
+
+    private int placeOf(long number) {
+        return KeyHash.of(number) & (cache.length - 1);
     }
 
     private @Nullable OfOrigin find(TxId id) {
-        if (latest == null || latest.number != id.origin() || latest.owner != id.owner()) {
-            latest = origins.get(Origin.of(id));
+        return find(id.owner(), id.origin());
+    }
+
+    private @Nullable OfOrigin find(long owner, long number) {
+        int place = placeOf(number);
+        OfOrigin origin = cache[place];
+        if (origin == null || origin.number != number || origin.owner != owner) {
+            origin = origins.get(new Origin(owner, number));
+            cache[place] = origin;
         }
-        return latest;
+        return origin;
     }
 
     private OfOrigin originOf(TxId id) {
@@ -232,6 +289,9 @@ final class LibraryIds {
         if (origin == null) {
             origin = new OfOrigin(id);
             origins.put(Origin.of(id), origin);
+            if (cache.length < Math.min(MAX_CACHED, 4 * origins.size())) {
+                cache = new OfOrigin[2 * cache.length];
+            }
             heldBytes += origin.heldBytes();
         }
         return origin;

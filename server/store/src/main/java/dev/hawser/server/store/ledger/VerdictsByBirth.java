@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,17 +46,30 @@ final class VerdictsByBirth {
 
     /** Takes a verdict on a birth that has none. */
     void add(Verdict verdict) {
-        int later = tail - indexOf(verdict.birth());
-        if (later > MAX_MOVED || !verdict.groups().isEmpty()) {
+        if (!verdict.groups().isEmpty() || !tryQueue(verdict.birth(), verdict.detail(), wordOf(verdict))) {
             addToOthers(verdict);
-            return;
+        }
+    }
+
+    /** Does the same for a commit in one group. */
+    void addCommit(long birth, int attempt, long time, int digest) {
+        if (!tryQueue(birth, time, wordOf(true, attempt, digest))) {
+            addToOthers(new Verdict(Verdict.Kind.COMMITTED, birth, attempt, time, digest));
+        }
+    }
+
+    private boolean tryQueue(long birth, long detail, long word) {
+        int later = tail - indexOf(birth);
+        if (later > MAX_MOVED) {
+            return false;
         }
         if (tail * WORDS == queue.length) {
             resize();
         }
         int index = tail++ - later;
         move(index, index + 1, later);
-        set(index, verdict);
+        set(index, birth, detail, word);
+        return true;
     }
 
     /** Takes a verdict on a birth that has one. */
@@ -66,31 +78,35 @@ final class VerdictsByBirth {
         if (index < tail
                 && birthAt(index) == verdict.birth()
                 && verdict.groups().isEmpty()) {
-            set(index, verdict);
+            set(index, verdict.birth(), verdict.detail(), wordOf(verdict));
         } else {
             remove(verdict.birth());
             add(verdict);
         }
     }
 
-    private void set(int index, Verdict verdict) {
-        queue[index * WORDS] = verdict.birth();
-        queue[index * WORDS + 1] = verdict.detail();
-        queue[index * WORDS + 2] = (verdict.isCommit() ? Long.MIN_VALUE : 0)
-                | (long) verdict.attempt() << Integer.SIZE
-                | Integer.toUnsignedLong(verdict.digest());
+    private void set(int index, long birth, long detail, long word) {
+        queue[index * WORDS] = birth;
+        queue[index * WORDS + 1] = detail;
+        queue[index * WORDS + 2] = word;
     }
 
-    /** Removes the verdicts from the first birth through the second, and shows those that name groups. */
-    void remove(long from, long to, Consumer<Verdict> onShared) {
+    private static long wordOf(Verdict verdict) {
+        return wordOf(verdict.isCommit(), verdict.attempt(), verdict.digest());
+    }
+
+    private static long wordOf(boolean isCommit, int attempt, int digest) {
+        return (isCommit ? Long.MIN_VALUE : 0) | (long) attempt << Integer.SIZE | Integer.toUnsignedLong(digest);
+    }
+
+    /** Removes the verdicts from the first birth through the second, and returns those that name groups. */
+    List<Verdict> remove(long from, long to) {
+        List<Verdict> shared = List.of();
         if (from <= highestOther) {
             Map<Long, Verdict> removed = others.subMap(from, true, to, true);
-            removed.values().removeIf(verdict -> {
-                if (!verdict.groups().isEmpty()) {
-                    onShared.accept(verdict);
-                }
-                return true;
-            });
+            shared = new ArrayList<>(removed.values());
+            shared.removeIf(verdict -> verdict.groups().isEmpty());
+            removed.clear();
             otherCount = others.size();
             highestOther = others.isEmpty() ? -1 : others.lastKey();
         }
@@ -105,14 +121,15 @@ final class VerdictsByBirth {
             }
             move(head, head + end - first, first - head);
             head += end - first;
-            if (queue.length > 8 * WORDS * (tail - head + 2)) {
+            if (isTooLong()) {
                 resize();
             }
         }
+        return shared;
     }
 
     void remove(long birth) {
-        remove(birth, birth, shared -> {});
+        remove(birth, birth);
     }
 
     List<Verdict> all() {
@@ -154,15 +171,22 @@ final class VerdictsByBirth {
 
     private void resize() {
         int count = tail - head;
-        long[] resized = new long[2 * WORDS * (count + 1)];
+        int length = 2 * WORDS * (count + 1);
+        long[] resized = length > queue.length || isTooLong() ? new long[length] : queue;
         System.arraycopy(queue, head * WORDS, resized, 0, count * WORDS);
         queue = resized;
         head = 0;
         tail = count;
     }
 
+    private boolean isTooLong() {
+        return queue.length > 8 * WORDS * (tail - head + 2);
+    }
+
     private void move(int from, int to, int count) {
-        System.arraycopy(queue, from * WORDS, queue, to * WORDS, count * WORDS);
+        if (count > 0) {
+            System.arraycopy(queue, from * WORDS, queue, to * WORDS, count * WORDS);
+        }
     }
 
     private long birthAt(int index) {

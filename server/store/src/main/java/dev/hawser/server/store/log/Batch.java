@@ -30,12 +30,15 @@ public record Batch(Header header, List<Command> effects) {
                     .writeVarint(stamp)
                     .writeSigned(timeOfDayMicros);
         }
+
+        public static Header read(ByteReader in) {
+            ByteReader.require(in.readByte() == VERSION, "the log was written by a newer version of Hawser");
+            return new Header(in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readSigned());
+        }
     }
 
     public static Batch decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        ByteReader.require(in.readByte() == VERSION, "the log was written by a newer version of Hawser");
-        var header = new Header(in.readInt(), in.readVarint(), in.readVarint(), in.readVarint(), in.readSigned());
-        return new Batch(header, Command.readAll(in));
+        return new Batch(Header.read(in), Command.readAll(in));
     }
 }

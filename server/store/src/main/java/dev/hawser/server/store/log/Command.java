@@ -14,6 +14,7 @@ import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ConsumerChange;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.FinalPiece;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.SharePiece;
 import java.util.ArrayList;
@@ -63,12 +64,28 @@ public sealed interface Command {
             Author author,
             Slice entries)
             implements Command {
+        static final int TAG = 100;
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(100));
+            attempt.write(out.writeByte(TAG));
             acknowledgement.write(out.writeVarint(time));
             author.write(out.writeInts(groups));
             out.writeSlice(entries);
+        }
+
+        /** Writes the same for an attempt of a table, without decoding that. */
+        public static void write(PlainAttempts attempts, int attempt, long time, ByteWriter entries, ByteWriter out) {
+            byte[] array = attempts.array(attempt);
+            int id = attempts.idStart(attempt);
+            int acknowledgement = attempts.acknowledgementStart(attempt);
+            int author = attempts.authorStart(attempt);
+            out.writeByte(TAG).writeRaw(array, id, attempts.attemptIdEnd(attempt) - id);
+            out.writeVarint(time).writeRaw(array, acknowledgement, author - acknowledgement);
+            out.writeVarint(1)
+                    .writeVarint(attempts.group())
+                    .writeRaw(array, author, attempts.authorEnd(attempt) - author);
+            out.writeBytes(entries.array(), 0, entries.size());
         }
     }
 
@@ -390,7 +407,7 @@ public sealed interface Command {
             case 80 -> new NoteStoreSet(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
-            case 100 ->
+            case Committed.TAG ->
                 new Committed(
                         AttemptId.read(in),
                         in.readVarint(),

@@ -4,18 +4,17 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.LogEntry;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.CommitCursor;
 import dev.hawser.server.store.log.FeedStep;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +40,7 @@ public final class Applier {
         invariant(index > state.index, "batch %s follows %s", index, state.index);
         this.state = state;
         this.index = index;
+        state.decided = state.decidedIfCurrent();
         feed = state.feedRoom.clear();
         closedBefore = state.closed();
         commits = new Commits(state, feed);
@@ -50,7 +50,7 @@ public final class Applier {
     /**
      * What a batch came to.
      *
-     * @param votes for each effect, the group's vote on its attempt, or null if it has none
+     * @param votes for each effect but a {@link Command.Committed}, the group's vote on its attempt, or null if it has none
      * @param commitCount how many attempts it has committed
      */
     public record Result(List<@Nullable Vote> votes, FeedStep step, int commitCount) {}
@@ -59,8 +59,8 @@ public final class Applier {
         if (LoggedAttempts.areIn(bytes)) {
             return LoggedAttempts.replay(state, index, bytes);
         }
-        Batch batch = Batch.decode(bytes);
-        Batch.Header header = batch.header();
+        var in = new ByteReader(bytes);
+        var header = Batch.Header.read(in);
         invariant(
                 header.number() == 1
                         ? state.index == header.baseIndex()
@@ -70,25 +70,25 @@ public final class Applier {
                 state.index);
         state.term = header.term();
         state.batchNumber = header.number();
-        state.recorder.beginBatch(state.index, state.last, index, header.timeOfDayMicros());
-        return new Applier(state, index, header.stamp()).applyAll(batch.effects());
+        state.objects.beginBatch(state.index, state.last, index, header.timeOfDayMicros());
+        return new Applier(state, index, header.stamp()).applyAll(in);
     }
 
-    Result applyAll(List<Command> effects) {
-        List<@Nullable Vote> votes = new ArrayList<>(effects.size());
-        List<TxId> ids = new ArrayList<>(effects.size());
-        for (Command effect : effects) {
-            if (effect instanceof Command.Committed commit) {
-                ids.add(commit.attempt().id());
+    private Result applyAll(ByteReader in) {
+        List<@Nullable Vote> votes = new ArrayList<>();
+        List<Command> others = new ArrayList<>();
+        while (in.hasMore()) {
+            commitCount += state.commitApplier.applyRun(in, feed);
+            others.clear();
+            while (in.hasMore() && !CommitCursor.isNextIn(in)) {
+                others.add(Command.read(in));
             }
-        }
-        state.ledger.prefetch(ids);
-        int prefetched = 0;
-        for (Command effect : effects) {
-            if (effect instanceof Command.Commit && votes.size() >= prefetched) {
-                prefetched = prefetchPrepared(effects, votes.size());
+            for (int next = 0, prefetched = 0; next < others.size(); next++) {
+                if (others.get(next) instanceof Command.Commit && next >= prefetched) {
+                    prefetched = prefetchPrepared(others, next);
+                }
+                votes.add(apply(others.get(next)));
             }
-            votes.add(apply(effect));
         }
         return finish(votes);
     }
@@ -111,13 +111,13 @@ public final class Applier {
     }
 
     Result finish(List<@Nullable Vote> votes) {
-        state.changes.flush();
+
         deletedNow.forEach(this::dropIfEnded);
         state.closed = null;
         var step = new FeedStep(state.index, index, state.closed(), feed.takeArray(), seals);
         long lowestBefore = closedBefore.lowest();
         invariant(step.closed().lowest() >= lowestBefore, "the closed times fall below %s", lowestBefore);
-        state.recorder.endBatch(state.settled(), state.expectedGroups);
+        state.objects.endBatch(index, state.settled(), state.expectedGroups);
         state.index = index;
         state.isFinal = endsGroup && state.undecided.all().isEmpty();
         return new Result(votes, step, commitCount);
@@ -129,18 +129,13 @@ public final class Applier {
 
     @Nullable
     Vote apply(Command command) {
-        if (command instanceof Command.Committed || command instanceof Command.Commit) {
+        if (command instanceof Command.Commit) {
             commitCount++;
         }
-        if (command instanceof Command.Committed committed) {
-            return apply(committed);
-        }
-        // Any other effect may look at the shares.
-        state.changes.flush();
         if (command instanceof Command.Prepare prepare) {
             var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal(), prepare.author());
             state.ledger.acknowledge(prepare.attempt().id(), prepare.attempt().acknowledgement());
-            notePartners(prepare.groups());
+            state.notePartners(prepare.groups());
             state.undecided.add(prepared);
             return prepared.vote();
         } else if (command instanceof Command.Deny deny) {
@@ -151,9 +146,9 @@ public final class Applier {
             state.beginEra(era.id());
         } else if (command instanceof Command.BeginHistory) {
             state.hasHistory = true;
-            state.recorder.beginHistory();
+            state.recorder().beginHistory();
         } else if (command instanceof Command.NoteName note) {
-            state.recorder.noteName(note.share(), note.name());
+            state.recorder().noteName(note.share(), note.name());
         } else if (command instanceof Command.ChangeConsumer change) {
             state.consumers.apply(change.change(), index);
         } else if (command instanceof Command.Fence fence) {
@@ -174,7 +169,7 @@ public final class Applier {
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
             state.retiredGroups.raiseFloors(forget.floor(), forget.longFloor());
-            state.shares.values().forEach(share -> share.forgetDeletesThrough(forget.deletesThrough()));
+            state.objects.forgetDeletesThrough(forget.deletesThrough());
             state.ages.forgetBefore(forget.longFloor());
         } else if (command instanceof Command.Acknowledge last) {
             state.ledger.acknowledge(last.id(), last.acknowledgement());
@@ -187,12 +182,12 @@ public final class Applier {
         } else if (command instanceof Command.TakePiece take) {
             state.moves.take(take.piece());
             if (take.piece().sealed()) {
-                notePartner(take.piece().cutAt().group());
+                state.notePartner(take.piece().cutAt().group());
             }
         } else if (command instanceof Command.SealShare seal) {
             Optional.ofNullable(state.moves.seal(seal.share(), seal.move(), seal.target()))
                     .ifPresent(seals::add);
-            notePartner(seal.target());
+            state.notePartner(seal.target());
         } else if (command instanceof Command.KeepShare keep) {
             state.moves.keep(keep.share(), keep.move());
         } else if (command instanceof Command.FreeShare free) {
@@ -209,50 +204,19 @@ public final class Applier {
         return null;
     }
 
-    private Vote apply(Command.Committed commit) {
-        long time = commit.time();
-        invariant(time > state.last, "a commit at %s lies within the last time %s", time, state.last);
-        state.last = time;
-        state.recorder.expectCommit(commit);
-        Slice entries = commit.entries();
-        for (ByteReader in = entries.reader(); in.hasMore(); ) {
-            int share = in.readInt();
-            for (int next = LogEntry.read(in).changes().offset(); next < in.position(); ) {
-                next = state.changes.add(share, time, entries.array(), next, in.position());
-            }
-        }
-        // A step that is past the limit will be dropped, so the rest of it need not be built.
-        if (feed.size() <= FeedStep.MAX_BYTES) {
-            feed.writeRaw(entries.array(), entries.offset(), entries.length());
-        }
-        notePartners(commit.groups());
-        state.recordCommit(commit.attempt(), commit.acknowledgement(), time, commit.groups());
-        return new Vote.Committed(time);
-    }
-
     /** Commits an attempt whose entries the log lacks. */
     void commit(Attempt attempt, long time, List<Integer> groups) {
-        notePartners(groups);
+        state.notePartners(groups);
         commits.commit(attempt, time, groups);
         commitCount++;
-    }
-
-    private void notePartners(List<Integer> groups) {
-        if (groups.size() > 1) {
-            groups.forEach(this::notePartner);
-        }
-    }
-
-    private void notePartner(int group) {
-        state.highestPartner = Math.max(state.highestPartner, group);
     }
 
     /** It comes last in the batch, so a leader that then finds the share ended knows that it has been dropped. */
     private void dropIfEnded(int share) {
         if (state.hasEnded(share)) {
             state.droppedBytes += state.share(share).heldBytes();
-            if (state.shares.remove(share) != null) {
-                state.recorder.onShareDeleted(share, state.last + 1);
+            if (state.shares().remove(share) != null) {
+                state.recorder().onShareDeleted(share, state.last + 1);
             }
             state.moves.forget(share);
             LogEntry.endAt(++state.last).write(feed.writeVarint(share));

@@ -16,7 +16,6 @@ import dev.hawser.kernel.objects.Effects;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.shares.IdRanges;
-import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.EntryWriter;
 import dev.hawser.server.store.log.FeedStep;
@@ -52,7 +51,6 @@ final class Commits {
     private final ClosedTimes closedBefore;
     private final ByteWriter feed;
     private final ByteWriter entryRoom;
-    private final Recorder recorder;
 
     /** It serves for one batch, and adds the entries to the writer. */
     Commits(GroupView view, ByteWriter feed) {
@@ -60,7 +58,6 @@ final class Commits {
         this.feed = feed;
         closedBefore = view.applied().closed();
         entryRoom = view.applied().entryRoom;
-        recorder = view instanceof GroupState state ? state.recorder : new Recorder();
     }
 
     /** Applies the command if it is one that concerns nothing but the view, and tells whether it is. */
@@ -105,7 +102,9 @@ final class Commits {
         prepared.raiseTo(time);
         // Even a group that was only read does this, so that whoever overwrites those reads commits later.
         view.last = Math.max(view.last, time);
-        recorder.beginCommit(time, id.id(), prepared.author());
+        if (view instanceof GroupState state) {
+            state.recorder().beginCommit(time, id.id(), prepared.author());
+        }
         Attempt attempt = prepared.attempt();
         publish(attempt, prepared.isParked() ? ++view.last : time, (part, entry) -> {
             if (prepared.isParked()) {
@@ -184,11 +183,11 @@ final class Commits {
             if (!part.writes().isEmpty()) {
                 long closed = closedBefore.ofShare(part.share());
                 invariant(time > closed, "an entry at %s lies within the closed time %s", time, closed);
-                var entry = new EntryWriter(
-                        view.shareToWrite(part.share()),
-                        time,
-                        entryRoom,
-                        (change, objects) -> recorder.beforeChange(part.share(), change, objects));
+                var entry = new EntryWriter(view.shareToWrite(part.share()), time, entryRoom, (change, objects) -> {
+                    if (view instanceof GroupState state) {
+                        state.recorder().beforeChange(part.share(), change, objects);
+                    }
+                });
                 changes.accept(part, entry);
                 // A step that is past the limit will be dropped, so the rest of it need not be built.
                 if (feed.size() <= FeedStep.MAX_BYTES) {

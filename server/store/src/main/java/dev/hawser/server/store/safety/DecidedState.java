@@ -6,11 +6,10 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
 import java.util.ArrayDeque;
@@ -33,18 +32,15 @@ import org.jspecify.annotations.Nullable;
  * arrived a moment later. That is rare, and spares a second ledger.
  */
 final class DecidedState extends GroupView {
-    /** So many writes of each batch are compared with what the log has made of them. */
+    /** So many decoded writes of each batch are compared with what the log has made of them. */
     private static final int SAMPLED_WRITES = 8;
 
-    private static final Integer ALL_ATTEMPTS = Integer.MAX_VALUE;
+    private static final int ALL_ATTEMPTS = Integer.MAX_VALUE;
 
     private record Sample(int share, Key key, long time, byte @Nullable [] object) {}
 
     /** What one batch has added. */
     private static final class Layer {
-        /** For each id, the highest number of an attempt on whose vote the batch may bear. */
-        final Map<TxId, Integer> numberById;
-
         final Map<Long, Long> fencedThroughByOwner = new HashMap<>();
         final Set<Integer> movingShares = new HashSet<>();
         final List<Sample> samples = new ArrayList<>();
@@ -53,19 +49,12 @@ final class DecidedState extends GroupView {
         int preparedCount;
         long last;
 
-        /** The last time before the batch. */
-        final long after;
+        /** Its rows in the pending ids end before this one. */
+        long endOfIds;
 
-        Layer(long after, int expectedIds) {
-            this.after = after;
-            numberById = new HashMap<>(2 * expectedIds);
-        }
-
-        /** Takes the id's time in the recent writes. */
-        boolean concerns(Attempt attempt, long notedThrough) {
+        boolean concerns(Attempt attempt) {
             TxId id = attempt.id();
-            return (notedThrough > after && numberById.getOrDefault(id, -1) >= attempt.number())
-                    || id.birth() < floor
+            return id.birth() < floor
                     || (attempt.snapshot() < deletesThrough
                             && attempt.parts().stream()
                                     .anyMatch(part -> !part.reads().isEmpty()))
@@ -78,23 +67,34 @@ final class DecidedState extends GroupView {
     private final GroupState applied;
     private final Deque<Layer> layers = new ArrayDeque<>();
     private final RecentWrites recentWrites = new RecentWrites();
-    private final UnappliedWrites writes;
+    private final PendingIds ids = new PendingIds();
+    final UnappliedWrites writes;
     final Lookahead lookahead;
 
     /** Up to this time any key may have been written, whatever the recent writes say. */
     private long unknownThrough;
 
-    private int expectedIds;
+    // The highest floor and the latest forgetting that it has decided on.
+    private long floor;
+    private long deletesThrough;
+
+    /** The last unapplied batch that fences widely, or takes a step in a move. */
+    private @Nullable Layer lastUnusual;
+
+    /** The index of the last batch that it has seen applied. */
+    long appliedIndex;
 
     DecidedState(GroupState applied) {
         this.applied = applied;
+        applied.catchUp();
+        appliedIndex = applied.index;
         applied.undecided.all().forEach(prepared -> undecided.add(prepared.copy()));
         readOnly = applied.readOnly;
         deleted = applied.deleted;
         last = applied.last;
         unknownThrough = last;
         writes = new UnappliedWrites(applied, recentWrites);
-        lookahead = new Lookahead(applied, recentWrites);
+        lookahead = new Lookahead(applied, recentWrites, writes.pending, ids);
     }
 
     @Override
@@ -112,16 +112,21 @@ final class DecidedState extends GroupView {
         return writes.over(id);
     }
 
-    /** Commits an attempt that the validator has found clear, and adds its entries to the writer, as {@link Commits#commit} would. */
-    void commitClear(TxId id, PlainParts parts, long time, ByteWriter entries) {
+    /** Commits an attempt that has been found clear, and adds its entries to the writer, as {@link Commits#commit} would. */
+    void commitClear(PlainAttempts attempts, int attempt, long time, ByteWriter entries) {
         last = time;
-        for (int part = 0; part < parts.size(); part++) {
-            if (parts.firstWrite(part) < parts.itemsThrough(part)) {
-                writes.add(parts, part, time);
-                new LogEntry(time, id, parts.changes(part)).write(entries.writeVarint(parts.share(part)));
+        for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
+            if (attempts.firstWrite(part) < attempts.itemsThrough(part)) {
+                writes.add(attempts, attempt, part, time);
+                attempts.writeEntry(attempt, part, time, entries);
             }
         }
-        noteAllAttemptsOf(id);
+        ids.add(attempts.owner(attempt), attempts.origin(attempt), attempts.birth(attempt), ALL_ATTEMPTS);
+    }
+
+    @Override
+    long lastWriteOf(int share, Key key) {
+        return writes.lastWriteOf(share, key);
     }
 
     @Override
@@ -148,24 +153,26 @@ final class DecidedState extends GroupView {
         note(id, ALL_ATTEMPTS);
     }
 
-    private void note(TxId id, Integer number) {
-        Layer layer = layers.getLast();
-        layer.numberById.merge(id, number, Math::max);
-        recentWrites.add(RecentWrites.hashOf(id), layer.after + 1);
+    private void note(TxId id, int number) {
+        ids.add(id.owner(), id.origin(), id.birth(), number);
     }
 
     void noteWideFence(long owner, long birth) {
-        layers.getLast().fencedThroughByOwner.merge(owner, birth, Math::max);
+        lastUnusual = layers.getLast();
+        lastUnusual.fencedThroughByOwner.merge(owner, birth, Math::max);
     }
 
     void noteForgetting(long floor, long deletesThrough) {
         Layer layer = layers.getLast();
         layer.floor = Math.max(layer.floor, floor);
         layer.deletesThrough = Math.max(layer.deletesThrough, deletesThrough);
+        this.floor = Math.max(this.floor, floor);
+        this.deletesThrough = Math.max(this.deletesThrough, deletesThrough);
     }
 
     void noteMoving(int share) {
-        layers.getLast().movingShares.add(share);
+        lastUnusual = layers.getLast();
+        lastUnusual.movingShares.add(share);
     }
 
     /** Notes that a share arrives, whose keys were written up to the time. */
@@ -175,27 +182,42 @@ final class DecidedState extends GroupView {
 
     /** Tells whether an attempt on which the applied state has no vote must wait for a batch that is not yet applied. */
     boolean holdsBack(Attempt attempt) {
-        long notedThrough = recentWrites.timeOf(RecentWrites.hashOf(attempt.id()));
         for (Layer layer : layers) {
-            if (layer.concerns(attempt, notedThrough)) {
+            if (layer.concerns(attempt)) {
                 return true;
             }
         }
-        return false;
+        TxId id = attempt.id();
+        return ids.mayBearOn(id.owner(), id.origin(), id.birth(), attempt.number());
+    }
+
+    /** Returns true only if nothing has been said of the attempt's id, and no batch would hold it back. */
+    boolean isNew(PlainAttempts attempts, int attempt) {
+        long owner = attempts.owner(attempt);
+        long origin = attempts.origin(attempt);
+        long birth = attempts.birth(attempt);
+        int number = attempts.number(attempt);
+        return lastUnusual == null
+                && birth >= floor
+                && attempts.snapshot(attempt) >= deletesThrough
+                && applied.ledger.isUnused(owner, origin, birth)
+                && !ids.mayBearOn(owner, origin, birth, number)
+                && (applied.undecided.isEmpty()
+                        || applied.undecided.namesakeOf(new AttemptId(new TxId(owner, origin, birth), number)) == null);
     }
 
     void beginBatch() {
-        layers.add(new Layer(last, expectedIds));
+        layers.add(new Layer());
         writes.beginBatch(last);
     }
 
     void endBatch() {
         Layer layer = layers.getLast();
-        expectedIds = layer.numberById.size();
+        layer.endOfIds = ids.rows.end();
         layer.last = last;
         layer.preparedCount = undecided.all().size();
         List<UnappliedWrites.Version> made = writes.endBatch();
-        for (UnappliedWrites.Version write : made.subList(0, Math.min(SAMPLED_WRITES, made.size()))) {
+        for (UnappliedWrites.Version write : List.copyOf(made.subList(0, Math.min(SAMPLED_WRITES, made.size())))) {
             if (!deleted.contains(write.share) && !layer.movingShares.contains(write.share)) {
                 ShareView share = share(write.share);
                 Key key = write.change().key();
@@ -206,7 +228,11 @@ final class DecidedState extends GroupView {
 
     /** Forgets the oldest batch, which the applied state now has. */
     void onApplied() {
-        checkApplied(layers.remove());
+        Layer oldest = layers.remove();
+        checkApplied(oldest);
+        ids.rows.dropBelow(oldest.endOfIds);
+        lastUnusual = oldest.equals(lastUnusual) ? null : lastUnusual;
+        appliedIndex = applied.index;
         writes.onApplied();
     }
 
@@ -215,8 +241,14 @@ final class DecidedState extends GroupView {
         int preparedCount = applied.undecided.all().size();
         invariant(preparedCount == layer.preparedCount, "%s are prepared, not %s", preparedCount, layer.preparedCount);
         invariant(applied.last <= layer.last, "the log has reached %s, beyond %s", applied.last, layer.last);
-        for (Sample sample : layer.samples) {
-            ShareObjects share = applied.share(sample.share);
+        if (!layer.samples.isEmpty()) {
+            applied.objects.then(() -> check(layer.samples));
+        }
+    }
+
+    private void check(List<Sample> samples) {
+        for (Sample sample : samples) {
+            ShareObjects share = applied.objects.lagging(sample.share);
             invariant(
                     Arrays.equals(share.objectAt(sample.key), sample.object)
                             && (sample.object == null || share.lastWriteOf(sample.key) == sample.time),

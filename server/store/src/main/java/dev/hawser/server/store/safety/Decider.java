@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.Vote;
@@ -55,6 +56,11 @@ public final class Decider {
     private final Deque<Votes> unapplied = new ArrayDeque<>();
     private final ByteWriter out = new ByteWriter();
     private final ByteWriter entries = new ByteWriter();
+
+    /** A table for a plain attempt that has come alone. */
+    private final PlainAttempts alone = new PlainAttempts(0);
+
+    private final ByteWriter aloneRoom = new ByteWriter();
     private long batchCount;
 
     /** Starts a term. The state must have applied all that earlier terms have committed. */
@@ -62,6 +68,7 @@ public final class Decider {
         this.applied = applied;
         this.term = term;
         decided = new DecidedState(applied);
+        applied.decided = decided;
         baseIndex = applied.index;
     }
 
@@ -75,7 +82,7 @@ public final class Decider {
         decided.last = Math.max(decided.last, stamp);
         decided.beginBatch();
         new Batch.Header(term, baseIndex, ++batchCount, decided.last, timeOfDayMicros).write(out);
-        var draft = new Draft(new Rules(decided, new Effort(decided), earliestProposal));
+        var draft = new Draft(new Effort(decided), earliestProposal);
         unapplied.add(draft.votes);
         return draft;
     }
@@ -104,13 +111,14 @@ public final class Decider {
         private final Rules rules;
         private final Commits commits = new Commits(decided, entries);
         private final Votes votes = new Votes();
-        private final List<Command.Validate> tabled = new ArrayList<>();
+        private final PlainValidator plainValidator;
         private long itemBytes;
         private int fedBytes;
         private int deletes;
 
-        private Draft(Rules rules) {
-            this.rules = rules;
+        private Draft(Effort effort, long earliestProposal) {
+            rules = new Rules(decided, effort, earliestProposal);
+            plainValidator = new PlainValidator(decided, effort);
         }
 
         /** Denies the attempts that would grow the data. */
@@ -130,30 +138,43 @@ public final class Decider {
 
         /** Loads what deciding the plain attempts of the table will look at. */
         public void prefetch(PlainAttempts attempts) {
-            tabled.clear();
-            for (int attempt = 0; attempt < attempts.size(); attempt++) {
-                BundledAttempt bundled = attempts.decode(attempt);
-                tabled.add(
-                        new Command.Validate(List.of(attempts.group()), bundled.attempt(), false, 0, bundled.author()));
-            }
-            for (int next = 0; next < tabled.size(); ) {
-                next += prefetch(tabled.subList(next, tabled.size()), command -> command);
-            }
+            decided.lookahead.prefetch(attempts);
         }
 
-        /** Commits a plain attempt of the table that was last prefetched, and returns its time. If in any doubt, it does nothing and returns 0. */
+        /** Commits a plain attempt on this group alone, and returns its time. If in any doubt, it does nothing and returns 0. */
         public long tryCommit(PlainAttempts attempts, int attempt) {
-            Command.Validate command = tabled.get(attempt);
-            if (applied.voteOn(AttemptId.of(command.attempt())) != null
-                    || decided.holdsBack(command.attempt())
-                    || !rules.isClear(command.attempt())
-                    || !(rules.voteOn(command, fedBytes, true) instanceof Vote.Committed committed)) {
+            if (attempts.birth(attempt) <= applied.bornAfter
+                    || attempts.number(attempt) > Attempt.ADOPTED_BASE
+                    || decided.readOnly.on()
+                    || !decided.isNew(attempts, attempt)
+                    || !isClear(attempts, attempt)) {
                 return 0;
             }
-            itemBytes += (long) BYTES_PER_ITEM * command.attempt().itemCount();
-            commit(command, committed.time(), true);
+            long time = decided.last + 1;
+            int firstPart = attempts.firstPart(attempt);
+            int endPart = attempts.partsThrough(attempt);
+            itemBytes += (long) BYTES_PER_ITEM
+                    * (endPart - firstPart + attempts.firstRead(endPart) - attempts.firstRead(firstPart));
+            decided.commitClear(attempts, attempt, time, entries);
+            Command.Committed.write(attempts, attempt, time, entries, out);
             endCommand();
-            return committed.time();
+            return time;
+        }
+
+        private boolean isClear(PlainAttempts attempts, int attempt) {
+            return !rules.isGrowthForbidden() && plainValidator.isClear(attempts, attempt);
+        }
+
+        /** Tells the same of an attempt that has come alone, and leaves it in the table for such a one. */
+        private boolean isClear(Attempt attempt) {
+            if (!(attempt.parts() instanceof PlainParts)) {
+                return false;
+            }
+            new BundledAttempt(attempt, Author.UNKNOWN).write(aloneRoom);
+            byte[] encoded = aloneRoom.takeArray();
+            alone.clear();
+            alone.add(encoded, 0, encoded.length);
+            return alone.isPlain(0) && isClear(alone, 0);
         }
 
         public void decide(Command command) {
@@ -192,7 +213,7 @@ public final class Decider {
                 return earlier;
             }
             itemBytes += (long) BYTES_PER_ITEM * attempt.itemCount();
-            boolean isClear = rules.isClear(attempt);
+            boolean isClear = isClear(attempt);
             Vote vote = rules.voteOn(command, fedBytes, isClear);
             if (vote instanceof Vote.Committed committed) {
                 commit(command, committed.time(), isClear);
@@ -211,7 +232,7 @@ public final class Decider {
             Attempt attempt = command.attempt();
             var id = AttemptId.of(attempt);
             if (isClear) {
-                decided.commitClear(attempt.id(), (PlainParts) attempt.parts(), time, entries);
+                decided.commitClear(alone, 0, time, entries);
             } else {
                 commits.commit(attempt, time, command.groups());
             }
@@ -273,7 +294,7 @@ public final class Decider {
 
         private void log(Command effect) {
             effect.write(out);
-            votes.effectCount++;
+            votes.effectCount += effect instanceof Command.Committed ? 0 : 1;
         }
     }
 }

@@ -29,7 +29,7 @@ public final class Effort {
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
     /** An attempt that costs no more than this is never put off, so costly ones cannot shut ordinary ones out. */
-    static final long LITTLE_BYTES = 4 << 10;
+    private static final long LITTLE_BYTES = 4 << 10;
 
     private static final int BYTES_PER_COMPARISON = 16;
     private static final Obstacle NOT_NOW = new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
@@ -52,10 +52,7 @@ public final class Effort {
 
     /** Counts the effort of validating and applying the attempt, or returns why it must not be spent. */
     public @Nullable Obstacle spendOn(Attempt attempt) {
-        if (batchIndex != state.applied().index) {
-            batchIndex = state.applied().index;
-            spentBytes = 0;
-        }
+        startOverIfApplied();
         ObjectsSearched objects =
                 countsLittle || mostBytesOf(attempt) > LITTLE_BYTES ? new ObjectsSearched(attempt) : null;
         if (objects != null && objects.excess != null) {
@@ -71,6 +68,23 @@ public final class Effort {
         return null;
     }
 
+    /** Counts an estimate that is too high, if the batch can easily afford that, and tells whether it has. */
+    boolean trySpend(long mostBytes) {
+        startOverIfApplied();
+        if (mostBytes > LITTLE_BYTES && spentBytes + mostBytes > MAX_BATCH_BYTES / 4) {
+            return false;
+        }
+        spentBytes += mostBytes > LITTLE_BYTES ? mostBytes : 0;
+        return true;
+    }
+
+    private void startOverIfApplied() {
+        if (batchIndex != state.applied().index) {
+            batchIndex = state.applied().index;
+            spentBytes = 0;
+        }
+    }
+
     /** Returns why no batch could take the attempt, or null. It is quick unless the attempt is large. */
     public @Nullable Obstacle excessOf(Attempt attempt) {
         boolean hasManyItems = attempt.itemCount() > MAX_ATTEMPT_BYTES / Fields.MAX_OBJECT_BYTES;
@@ -80,8 +94,8 @@ public final class Effort {
     private long mostBytesOf(Attempt attempt) {
         long mostBytes = 0;
         for (Part part : attempt.parts()) {
-            mostBytes += state.share(part.share()).largestBytes()
-                    * (part.guards().size() + part.writes().size());
+            int items = part.guards().size() + part.writes().size();
+            mostBytes += items == 0 ? 0 : items * state.share(part.share()).largestBytes();
         }
         return mostBytes;
     }

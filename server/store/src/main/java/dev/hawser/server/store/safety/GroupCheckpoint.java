@@ -57,7 +57,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
 
     public GroupCheckpoint(GroupState state, int chunkBytes) {
         addAllButShares(state, chunkBytes);
-        state.shares.forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
+        state.shares().forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
         state.moves.inTransit.forEach(
                 (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
         List<byte[]> places = new ArrayList<>();

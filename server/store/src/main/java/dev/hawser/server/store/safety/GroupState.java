@@ -4,6 +4,8 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.directory.ReadOnly;
@@ -16,7 +18,6 @@ import dev.hawser.server.peers.Progress;
 import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
-import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.SharePrefetcher;
@@ -28,7 +29,7 @@ import dev.hawser.server.store.ledger.Ledger;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
@@ -36,7 +37,7 @@ public final class GroupState extends GroupView {
     /** A process or a gateway that has missed more elections than this is taken to be of a lost history. */
     static final int MAX_ERAS = 16_384;
 
-    final IntMap<ShareObjects> shares = new IntMap<>();
+    final LaggingShares objects = new LaggingShares();
     final Ledger ledger = new Ledger();
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
@@ -45,19 +46,19 @@ public final class GroupState extends GroupView {
     final long bornAfter;
     final Consumers consumers = new Consumers();
 
-    /** No part of the state: it is told all that is applied. */
-    Recorder recorder = new Recorder();
-
     boolean hasHistory;
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
     final ByteWriter feedRoom = new ByteWriter();
 
     final ByteWriter entryRoom = new ByteWriter();
-    final ChangeQueue changes = new ChangeQueue(this::shareToWrite);
-    final SharePrefetcher prefetcher = new SharePrefetcher(this::share);
+    final SharePrefetcher prefetcher = new SharePrefetcher(objects::lagging);
+    final CommitApplier commitApplier = new CommitApplier(this);
 
-    private final ShareObjects neverWritten = new ShareObjects();
+    /** No part of the state: what this replica has decided as a leader. That knows in which keys the shares lag. */
+    @Nullable
+    DecidedState decided;
+
     long index;
     int highestPartner;
     long deletionVersion;
@@ -108,11 +109,28 @@ public final class GroupState extends GroupView {
 
     /** Has the history record all that is applied from now on. */
     public void recordIn(ReplicaHistory history) {
-        recorder = history.attach(consumers);
-        changes.observeWith(recorder);
+        objects.recordWith(history.attach(consumers));
         if (hasHistory) {
-            recorder.beginHistory();
+            recorder().beginHistory();
         }
+    }
+
+    /** Lets a helper change the objects and record the history, whenever that is work on more than so many bytes of commits. */
+    public void shareWorkWith(Executor helper, int leastBytes) {
+        objects.shareWorkWith(helper, leastBytes);
+    }
+
+    /** Returns once the history has been given all that has been applied. */
+    public void catchUp() {
+        objects.catchUp();
+    }
+
+    IntMap<ShareObjects> shares() {
+        return objects.current();
+    }
+
+    Recorder recorder() {
+        return objects.recorder();
     }
 
     public boolean hasHistory() {
@@ -212,6 +230,16 @@ public final class GroupState extends GroupView {
         return highestPartner;
     }
 
+    void notePartners(List<Integer> groups) {
+        if (groups.size() > 1) {
+            groups.forEach(this::notePartner);
+        }
+    }
+
+    void notePartner(int group) {
+        highestPartner = Math.max(highestPartner, group);
+    }
+
     public Ages ages() {
         return ages;
     }
@@ -232,10 +260,47 @@ public final class GroupState extends GroupView {
         return undecided;
     }
 
+    /** This may have to wait for the changes of the last few batches, so ordinary commits do without it. It is good until the next batch. */
     @Override
     public ShareObjects share(int id) {
-        ShareObjects share = shares.get(id);
-        return share == null ? neverWritten : share;
+        objects.catchUp();
+        return objects.lagging(id);
+    }
+
+    /** Returns a share in which only this key may be looked up. A leader seldom has to wait for that. */
+    public ShareObjects shareFor(int id, Key key) {
+        DecidedState own = decidedIfCurrent();
+        return own == null ? share(id) : own.writes.appliedAt(id, key);
+    }
+
+    @Override
+    boolean mayBeWrittenAfter(int share, int keyHash, long time) {
+        DecidedState own = decidedIfCurrent();
+        return own == null || own.mayBeWrittenAfter(share, keyHash, time);
+    }
+
+    @Override
+    long lastWriteOf(int share, Key key) {
+        DecidedState own = decidedIfCurrent();
+        return own == null ? share(share).lastWriteOf(key) : own.writes.lastAppliedWriteOf(share, key);
+    }
+
+    /** Returns a time at which a view holds all writes to the span. */
+    public long completeAt(int share, Span span) {
+        long written =
+                span instanceof Key key ? lastWriteOf(share, key) : share(share).lastWrite();
+        // The horizon is read last, as it rises before a delete is forgotten.
+        return Math.max(written, objects.lagging(share).horizon());
+    }
+
+    /** Tells whether a delete after the time has been forgotten. If not, none will be before the next batch. */
+    boolean hasForgottenDeleteAfter(int share, long time) {
+        return time < (time < objects.forgottenThrough() ? share(share) : objects.lagging(share)).horizon();
+    }
+
+    @Nullable
+    DecidedState decidedIfCurrent() {
+        return decided != null && decided.appliedIndex == index ? decided : null;
     }
 
     /** Returns the shares on which no attempt may pass any more. */
@@ -279,38 +344,32 @@ public final class GroupState extends GroupView {
 
     @Override
     ShareObjects shareToWrite(int id) {
-        ShareObjects share = shares.get(id);
-        if (share == null) {
-            share = new ShareObjects();
-            shares.put(id, share);
-        }
-        return share;
+        objects.createIfAbsent(id);
+        return share(id);
     }
 
     /** Returns about how much of the heap its shares take. */
     public long heldBytes() {
-        return Stream.concat(shares.values().stream(), moves.inTransit.values().stream())
-                .mapToLong(ShareObjects::heldBytes)
-                .sum();
+        return objects.sum(ShareObjects::heldBytes)
+                + moves.inTransit.values().stream()
+                        .mapToLong(ShareObjects::heldBytes)
+                        .sum();
     }
 
     /** Returns about how much of the heap it takes in all. */
     public Heap.Use heapUse() {
-        long deleteBytes =
-                shares.values().stream().mapToLong(ShareObjects::deleteBytes).sum();
+        long deleteBytes = objects.sum(ShareObjects::deleteBytes);
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
                 heldBytes() - deleteBytes, 2 * deleteBytes + ledger.heldBytes() + retiredGroups.heldBytes());
     }
 
     public int shareCount() {
-        return shares.size();
+        return (int) objects.sum(share -> 1);
     }
 
     public long objectCount() {
-        return shares.values().stream()
-                .mapToLong(share -> share.objects().size())
-                .sum();
+        return objects.sum(share -> share.objects().size());
     }
 
     public int storeSetVersion() {

@@ -2,11 +2,14 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.shares.ShareView;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What attempts are validated against, and what commits change. It is either the {@link GroupState} that the log has made so far, or
@@ -24,8 +27,17 @@ public abstract sealed class GroupView permits GroupState, DecidedState {
     abstract ShareView shareToWrite(int id);
 
     /** Returns false only if no key with the hash has been written after the time. It spares a look into the share. */
-    boolean mayBeWrittenAfter(int share, int keyHash, long time) {
-        return true;
+    abstract boolean mayBeWrittenAfter(int share, int keyHash, long time);
+
+    /** See {@link ShareView#lastWriteOf}. */
+    abstract long lastWriteOf(int share, Key key);
+
+    /** See {@link ShareView#writtenAfter}. For a single key, a leader need not wait for its shares. */
+    public final @Nullable Key writtenAfter(int share, Span span, long time) {
+        if (span instanceof Key key) {
+            return mayBeWrittenAfter(share, key.hashCode(), time) && lastWriteOf(share, key) > time ? key : null;
+        }
+        return share(share).writtenAfter(span, time);
     }
 
     /** Returns the part of it that the log has made. */

@@ -3,11 +3,11 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.commit.PlainParts;
-import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.store.log.Command;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,20 +21,23 @@ final class Lookahead {
 
     private final GroupState state;
     private final RecentWrites recent;
+    private final PendingWrites pending;
+    private final PendingIds ids;
 
-    // The keys and ids that are looked up in the recent writes, and after which time a write leads on into the share.
+    // The keys that are looked up in the recent writes, and after which time a write leads on into the share.
     private final int[] slots = new int[MAX_KEYS];
     private final int[] shares = new int[MAX_KEYS];
     private final int[] hashes = new int[MAX_KEYS];
     private final long[] snapshots = new long[MAX_KEYS];
-    private final List<TxId> ids = new ArrayList<>();
-    private final List<Command.Validate> commands = new ArrayList<>();
+
     private int keyCount;
 
     @SuppressWarnings("UnusedVariable")
     private long loaded;
 
-    Lookahead(GroupState state, RecentWrites recent) {
+    Lookahead(GroupState state, RecentWrites recent, PendingWrites pending, PendingIds ids) {
+        this.pending = pending;
+        this.ids = ids;
         this.state = state;
         this.recent = recent;
     }
@@ -44,26 +47,43 @@ final class Lookahead {
         int count = 0;
         for (Iterator<T> next = items.iterator(); next.hasNext() && count < MAX_ITEMS; count++) {
             if (commandOf.apply(next.next()) instanceof Command.Validate validate) {
-                commands.add(validate);
+                add(validate.attempt());
             }
         }
-        // Attempts that have waited behind others have left the cache themselves.
+
+        run();
+        return count;
+    }
+
+    void prefetch(PlainAttempts attempts) {
+        for (int attempt = 0; attempt < attempts.size(); attempt++) {
+            state.ledger.prefetch(attempts.origin(attempt));
+            loaded += ids.load(attempts.origin(attempt), attempts.birth(attempt));
+        }
+        for (int attempt = 0; attempt < attempts.size(); attempt++) {
+            for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
+                for (int read = attempts.firstRead(part); read < attempts.firstWrite(part); read++) {
+                    addKey(attempts.share(part), attempts.hash(read), attempts.snapshot(attempt));
+                }
+                for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
+                    int kind = attempts.array(attempt)[attempts.writeStart(write)];
+                    addKey(
+                            attempts.share(part),
+                            attempts.hash(write),
+                            kind == ChangeCursor.DELETE || kind == Write.REPLACE ? ALWAYS : NEVER);
+                }
+            }
+        }
+        run();
+    }
+
+    private void run() {
         long sum = 0;
-        for (Command.Validate command : commands) {
-            Attempt attempt = command.attempt();
-            sum += attempt.id().birth() + (attempt.parts() instanceof PlainParts parts ? parts.load() : 0);
-        }
-        for (Command.Validate command : commands) {
-            sum += command.author().identity().length()
-                    + command.author().label().length();
-        }
-        for (Command.Validate command : commands) {
-            sum += command.groups().size() + command.attempt().acknowledgement().highestTime();
-        }
-        commands.forEach(command -> add(command.attempt()));
-        commands.clear();
         for (int i = 0; i < keyCount; i++) {
-            sum += recent.timeOf(slots[i]) + state.share(shares[i]).horizon();
+            sum += recent.timeOf(slots[i]) + pending.rows.load(slots[i]);
+        }
+        for (int i = 0; i < keyCount; i++) {
+            sum += state.objects.lagging(shares[i]).largestBytes();
         }
         for (int i = 0; i < keyCount; i++) {
             if (recent.timeOf(slots[i]) > snapshots[i]) {
@@ -73,15 +93,12 @@ final class Lookahead {
         loaded += sum;
         keyCount = 0;
         state.prefetcher.run();
-        state.ledger.prefetch(ids);
-        ids.clear();
-        return count;
     }
 
     /** A put or a patch is decided without its object. */
     private void add(Attempt attempt) {
-        ids.add(attempt.id());
-        add(RecentWrites.hashOf(attempt.id()), 0, 0, NEVER);
+        state.ledger.prefetch(attempt.id().origin());
+
         if (attempt.parts() instanceof PlainParts parts) {
             for (int part = 0; part < parts.size(); part++) {
                 int share = parts.share(part);
@@ -89,10 +106,7 @@ final class Lookahead {
                     addKey(share, parts.hash(read), attempt.snapshot());
                 }
                 for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
-                    addKey(share, parts.hash(write), NEVER);
-                    if (parts.isDelete(write) || parts.isReplace(write)) {
-                        state.prefetcher.add(share, parts.key(write));
-                    }
+                    addKey(share, parts.hash(write), parts.isDelete(write) || parts.isReplace(write) ? ALWAYS : NEVER);
                 }
             }
             return;
@@ -105,12 +119,8 @@ final class Lookahead {
     }
 
     private void addKey(int share, int hash, long snapshot) {
-        add(RecentWrites.hashOf(share, hash), share, hash, snapshot);
-    }
-
-    private void add(int slot, int share, int hash, long snapshot) {
         if (keyCount < MAX_KEYS) {
-            slots[keyCount] = slot;
+            slots[keyCount] = RecentWrites.hashOf(share, hash);
             shares[keyCount] = share;
             hashes[keyCount] = hash;
             snapshots[keyCount++] = snapshot;

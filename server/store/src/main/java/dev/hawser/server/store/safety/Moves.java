@@ -148,6 +148,10 @@ public final class Moves {
         return false;
     }
 
+    boolean serves(int share) {
+        return places.isEmpty() || placeOf(share).stage == Stage.HERE;
+    }
+
     /** Returns an obstacle if the group does not serve all the attempt's shares. */
     public @Nullable Obstacle absenceIn(Attempt attempt) {
         return !places.isEmpty() && touches(attempt, share -> placeOf(share).stage != Stage.HERE) ? MOVED : null;
@@ -203,7 +207,7 @@ public final class Moves {
                 || (place.move == piece.move() && place.stage != Stage.ARRIVING)) {
             return;
         }
-        invariant(state.shares.get(share) == null, "share %s arrives in a group that serves it", share);
+        invariant(state.shares().get(share) == null, "share %s arrives in a group that serves it", share);
         if (piece.since() == 0 && piece.number() == 0) {
             place = new Place(Stage.ARRIVING, piece.move(), piece.cutAt().group(), 0, 0);
             places.put(share, place);
@@ -219,7 +223,7 @@ public final class Moves {
         if (piece.last() && piece.sealed()) {
             state.last = Math.max(state.last, piece.through());
             inTransit.remove(share);
-            state.shares.put(share, objects);
+            state.shares().put(share, objects);
             places.put(share, new Place(Stage.HERE, piece.move(), 0, 0, state.index));
         } else {
             // A pass from a deposed leader may reach less far than the last, and its first piece already brings older
@@ -241,7 +245,7 @@ public final class Moves {
         // fresh one.
         long time = state.last++;
         inTransit.put(share, state.shareToWrite(share));
-        state.shares.remove(share);
+        state.shares().remove(share);
         places.put(share, new Place(Stage.GONE, move, target, time, 0));
         return new Seal(share, move, target, time);
     }
@@ -281,10 +285,10 @@ public final class Moves {
     void settle(int share, int move, int holder, @Nullable ShareObjects objects) {
         inTransit.remove(share);
         if (objects != null) {
-            state.shares.put(share, objects);
+            state.shares().put(share, objects);
             places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));
         } else {
-            state.shares.remove(share);
+            state.shares().remove(share);
             places.put(share, new Place(Stage.GONE, move, holder, 0, 0));
         }
     }

@@ -116,7 +116,9 @@ public final class OfflineGroup implements SealedLog.Player {
 
     private void log(long stamp, List<Command> commands) {
         completeThrough = completeThrough();
-        new Applier(state, state.index + 1, stamp).applyAll(commands);
+        var applier = new Applier(state, state.index + 1, stamp);
+        commands.forEach(applier::apply);
+        applier.finish(List.of());
     }
 
     /**

@@ -78,7 +78,7 @@ public final class OfflineShares {
             deleted = deleted.plus(group.state.deleted);
             List<Integer> known = new ArrayList<>();
             group.state.moves.places.forEach((share, place) -> known.add(share));
-            group.state.shares.forEach((share, objects) -> known.add(share));
+            group.state.shares().forEach((share, objects) -> known.add(share));
             known.forEach(share -> groupsByShare
                     .computeIfAbsent(share, unused -> new TreeSet<>())
                     .add(group.number));
@@ -170,7 +170,7 @@ public final class OfflineShares {
     private static @Nullable Copy copyIn(OfflineGroup group, ShareEntry share) {
         Moves.Place place = group.state.moves.placeOf(share.id());
         if (place.stage() == Moves.Stage.HERE) {
-            ShareObjects objects = group.state.shares.get(share.id());
+            ShareObjects objects = group.state.shares().get(share.id());
             // A group without a note of the share has it only if it was created there.
             return objects != null || place.move() > 0 || group.number == share.firstGroup()
                     ? new Copy(group.number, objects != null ? objects : new ShareObjects(), place.move(), Kind.SERVED)

@@ -89,7 +89,7 @@ public final class PastForces {
         if (arrivedBy > 0 || aside.firstGroup()) {
             moves.seal(share, arrivedBy + 1, aside.holder());
         } else {
-            state.shares.remove(share);
+            state.shares().remove(share);
             moves.places.put(share, new Place(Stage.GONE, 0, aside.holder(), 0, 0));
         }
         seals.add(new Seal(share, aside.move(), aside.holder(), 0));
@@ -100,7 +100,7 @@ public final class PastForces {
         if (lacksArrival(share, move)) {
             ShareObjects rest = state.moves.inTransit.remove(share);
             if (rest != null) {
-                state.shares.put(share, rest);
+                state.shares().put(share, rest);
                 state.last = Math.max(state.last, rest.lastWrite());
             }
             state.moves.places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));

@@ -1,15 +1,13 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.keys.KeyHash;
-import dev.hawser.kernel.objects.TxId;
 import java.util.Arrays;
 
 /**
- * Shows with one look into memory that a key has not been written since some time, or that nothing has been said of an id. That is so for
+ * Shows with one look into memory that a key has not been written since some time. That is so for
  * nearly every one. Each slot has the latest time of all that hash to it, so it can only err towards a closer look.
  */
 final class RecentWrites {
-    private static final int MAX_SLOTS = 1 << 19;
+    private static final int MAX_SLOTS = 1 << 18;
 
     /** It has a slot for each write of this long. A snapshot is seldom a twentieth as old, so the writes since then leave most slots alone. */
     private static final long PERIOD_MICROS = 1_000_000;
@@ -20,10 +18,6 @@ final class RecentWrites {
 
     static int hashOf(int share, int keyHash) {
         return keyHash + share * 0x9E3779B9;
-    }
-
-    static int hashOf(TxId id) {
-        return KeyHash.of(id.origin() + id.birth());
     }
 
     long timeOf(int hash) {

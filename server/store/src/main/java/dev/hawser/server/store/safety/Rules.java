@@ -4,7 +4,6 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Findings;
@@ -46,7 +45,7 @@ final class Rules {
      * Returns the vote on an attempt that has none so far, or null if it should wait.
      *
      * @param fedBytes the size of the entries that the batch has made
-     * @param isClear what {@link #isClear} has said of it, or false. The vote is the same
+     * @param isClear what the {@link PlainValidator} has said of it, or false. The vote is the same
      */
     @Nullable
     Vote voteOn(Command.Validate command, int fedBytes, boolean isClear) {
@@ -67,11 +66,8 @@ final class Rules {
         return command.leavesMarks() ? new Vote.Yes(time) : new Vote.Committed(time);
     }
 
-    /** See {@link Validator#isClear}. */
-    boolean isClear(Attempt attempt) {
-        return attempt.parts() instanceof PlainParts parts
-                && !rehearsal.isGrowthForbidden()
-                && validator.isClear(attempt, parts);
+    boolean isGrowthForbidden() {
+        return rehearsal.isGrowthForbidden();
     }
 
     private @Nullable Obstacle obstacleTo(Attempt attempt, int fedBytes) {

@@ -1,12 +1,16 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.commit.PlainParts;
+import static dev.hawser.server.store.safety.HashedQueue.NONE;
+import static dev.hawser.server.store.safety.HashedQueue.UNKNOWN;
+
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
@@ -22,13 +26,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes that a leader has decided on and its log has not yet applied. Each batch has a hash table of its own, which is dropped whole.
- * The {@link RecentWrites} spare nearly all look-ups in those. A patch is merged, and a share's keys are sorted, only if a later attempt
- * needs that.
+ * The writes that a leader has decided on and its log has not yet applied. All are in the {@link PendingWrites}, which have their times.
+ * Only when an attempt needs more than that of a plain write are those decoded, and put beside the others into a hash table for each batch.
+ * Likewise a patch is merged, and a share's keys are sorted, only if a later attempt needs that.
  */
 final class UnappliedWrites {
     private static final int SMALL_GROWTH_BYTES = 512;
-    private static final int MAX_EXPECTED_WRITES = 4096;
 
     /** One write. It equals all others of its key, and is comparable because a writer could choose keys that all hash alike. */
     static final class Version implements Comparable<Version> {
@@ -36,13 +39,7 @@ final class UnappliedWrites {
         private final int hash;
         private long time;
 
-        // The change, or else the plain parts and the item from which it is decoded when it is first needed.
-        private @Nullable Change change;
-        private @Nullable PlainParts parts;
-        private int item;
-
-        /** How much it and the unapplied writes before it may have grown the object. */
-        private long grownBytes;
+        private final Change change;
 
         /** The unapplied write of the same key before it, as long as the object must be worked out from that. */
         private @Nullable Version earlier;
@@ -53,16 +50,13 @@ final class UnappliedWrites {
         private boolean isWorkedOut;
         private byte @Nullable [] object;
 
-        private Version(int share, int keyHash, @Nullable Change change) {
+        private Version(int share, Change change) {
             this.share = share;
             this.change = change;
-            hash = RecentWrites.hashOf(share, keyHash);
+            hash = RecentWrites.hashOf(share, change.key().hashCode());
         }
 
         Change change() {
-            if (change == null) {
-                change = Objects.requireNonNull(parts).change(item);
-            }
             return change;
         }
 
@@ -95,8 +89,14 @@ final class UnappliedWrites {
         /** The group's last time before the batch. */
         final long after;
 
-        final List<Version> writes;
-        final Map<Version, Version> latest;
+        /** Its rows in the pending writes end before this one. */
+        long endRow = Long.MAX_VALUE;
+
+        /** Its index in the log, once it has been applied. */
+        long index;
+
+        final List<Version> writes = new ArrayList<>();
+        final Map<Version, Version> latest = new HashMap<>();
 
         /** The writes of later batches that follow one of these. */
         final List<Version> successors = new ArrayList<>();
@@ -107,10 +107,8 @@ final class UnappliedWrites {
         private final IntMap<List<Version>> byShare = new IntMap<>();
         private int sortedByShare;
 
-        Layer(long after, int expectedWrites) {
+        Layer(long after) {
             this.after = after;
-            writes = new ArrayList<>(expectedWrites);
-            latest = new HashMap<>(2 * expectedWrites);
         }
 
         long grownBytesIn(int share) {
@@ -130,9 +128,17 @@ final class UnappliedWrites {
     private final GroupState applied;
     private final RecentWrites recent;
     private final List<Layer> layers = new ArrayList<>();
-    private Layer newest = new Layer(0, 0);
-    private int expectedWrites;
-    private int layersWithLargeWrites;
+    final PendingWrites pending = new PendingWrites();
+
+    /** The batches that have been applied, but that the shares may still lack. */
+    private final Deque<Layer> lagging = new ArrayDeque<>();
+
+    /** Those batches of both kinds that have grown some object by more than a little. */
+    private final List<Layer> withLargeWrites = new ArrayList<>();
+
+    private Layer newest = new Layer(0);
+    private long firstUnappliedRow = pending.rows.end();
+    private long firstUndecodedRow = firstUnappliedRow;
 
     /** The written keys with their times, for each share in which a range has been validated. */
     private IntMap<TreeEditor<Boolean>> sortedKeys = new IntMap<>();
@@ -147,13 +153,14 @@ final class UnappliedWrites {
 
     /** Takes the group's last time before the batch. */
     void beginBatch(long last) {
-        newest = new Layer(last, expectedWrites);
+        forgetWhatSharesHave();
+        newest = new Layer(last);
         layers.add(newest);
     }
 
-    /** Returns the batch's writes. */
+    /** Returns those of the batch's writes that have been decoded. */
     List<Version> endBatch() {
-        expectedWrites = Math.min(MAX_EXPECTED_WRITES, newest.writes.size());
+        newest.endRow = pending.rows.end();
         recent.fitRate(newest.after);
         return newest.writes;
     }
@@ -162,48 +169,160 @@ final class UnappliedWrites {
     void onApplied() {
         Layer oldest = layers.remove(0);
         oldest.successors.forEach(successor -> successor.earlier = null);
-        layersWithLargeWrites -= oldest.grownBytes.isEmpty() ? 0 : 1;
-        newest = layers.isEmpty() ? new Layer(0, 0) : newest;
+        oldest.index = applied.index;
+        lagging.add(oldest);
+        firstUnappliedRow = oldest.endRow;
+        firstUndecodedRow = Math.max(firstUndecodedRow, firstUnappliedRow);
+        forgetWhatSharesHave();
+        newest = layers.isEmpty() ? new Layer(0) : newest;
         // On a share that is never idle they would grow without end, and the objects would become a second copy of it.
         sortedKeys = sortedKeys.isEmpty() ? sortedKeys : new IntMap<>();
         sortedObjects = sortedObjects.isEmpty() ? sortedObjects : new IntMap<>();
     }
 
+    private void forgetWhatSharesHave() {
+        while (!lagging.isEmpty() && lagging.element().index <= applied.objects.index()) {
+            Layer oldest = lagging.remove();
+            pending.rows.dropBelow(oldest.endRow);
+            withLargeWrites.remove(oldest);
+        }
+    }
+
     /** Returns the applied share with these writes laid over it. */
     ShareView over(int share) {
-        return new DecidedShare(share, applied.share(share));
+        return new DecidedShare(share);
     }
 
     /** Takes all writes of a plain part, none of whose deletes is of an absent key. */
-    void add(PlainParts parts, int part, long time) {
-        for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
-            var version = new Version(parts.share(part), parts.hash(write), null);
-            version.parts = parts;
-            version.item = write;
-            add(version, time, parts.bytesOf(part, write));
+    void add(PlainAttempts attempts, int attempt, int part, long time) {
+        int share = attempts.share(part);
+        byte[] array = attempts.array(attempt);
+        for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
+            int start = attempts.writeStart(write);
+            int keyEnd = attempts.keyEnd(write);
+            int bytes = attempts.writeEnd(write) - keyEnd;
+            boolean isPartial = array[start] != ChangeCursor.PUT && array[start] != ChangeCursor.DELETE;
+            note(
+                    pending.add(
+                            share,
+                            attempts.hash(write),
+                            array,
+                            start,
+                            attempts.keyStart(write),
+                            keyEnd,
+                            time,
+                            bytes,
+                            isPartial),
+                    time);
         }
     }
 
-    private void add(Version version, long time, int grownBytes) {
-        Version earlier = latestLike(version);
-        // Adds that commute can be made out of time order. The key then keeps the later time.
+    private void add(int share, Change change, long time) {
+        Key key = change.key();
+        index(new Version(share, change), latestOf(share, key), time, newest);
+        int bytes = Growth.bytesOf(change);
+        note(
+                pending.add(
+                        share,
+                        key.hashCode(),
+                        key.bytes(),
+                        PendingWrites.KEY_ONLY,
+                        0,
+                        key.length(),
+                        time,
+                        bytes,
+                        isPartial(change)),
+                time);
+    }
+
+    private void note(long row, long time) {
+        // A prepared attempt may commit at an earlier time than its batch's, and must still be found in that batch.
+        recent.add(pending.rows.hash(row), Math.max(time, newest.after + 1));
+        long growth = pending.growth(row);
+        if (growth > SMALL_GROWTH_BYTES && growth > newest.grownBytesIn(pending.share(row))) {
+            if (newest.grownBytes.isEmpty()) {
+                withLargeWrites.add(newest);
+            }
+            newest.grownBytes.put(pending.share(row), growth);
+        }
+    }
+
+    /** Returns true only if the lagging share has the key of an item just as the decided state does. */
+    boolean isSettled(PlainAttempts attempts, int attempt, int share, int item) {
+        return NONE
+                == pending.find(
+                        share,
+                        attempts.hash(item),
+                        attempts.array(attempt),
+                        attempts.keyStart(item),
+                        attempts.keyEnd(item),
+                        pending.rows.end());
+    }
+
+    /** See {@link ShareView#largestBytes}. */
+    long largestBytesIn(int share) {
+        long grownBytes = SMALL_GROWTH_BYTES;
+        for (int i = 0; i < withLargeWrites.size(); i++) {
+            grownBytes = Math.max(grownBytes, withLargeWrites.get(i).grownBytesIn(share));
+        }
+        return applied.objects.lagging(share).largestBytes() + grownBytes;
+    }
+
+    long lastWriteOf(int share, Key key) {
+        long row = pending.find(share, key, pending.rows.end());
+        Version version = row == UNKNOWN ? latestOf(share, key) : null;
+        return Math.max(version == null ? 0 : version.time, lastWriteOf(share, key, row));
+    }
+
+    long lastAppliedWriteOf(int share, Key key) {
+        return lastWriteOf(share, key, pending.find(share, key, firstUnappliedRow));
+    }
+
+    private long lastWriteOf(int share, Key key, long row) {
+        ShareObjects objects = row == UNKNOWN ? applied.share(share) : applied.objects.lagging(share);
+        return Math.max(row < 0 ? 0 : pending.time(row), objects.lastWriteOf(key));
+    }
+
+    /** Returns a share that has the key as the applied state does, and may lag in all others. */
+    ShareObjects appliedAt(int share, Key key) {
+        return pending.find(share, key, firstUnappliedRow) == NONE
+                ? applied.objects.lagging(share)
+                : applied.share(share);
+    }
+
+    private void decodeAll() {
+        for (int layer = 0; firstUndecodedRow < pending.rows.end(); firstUndecodedRow++) {
+            long row = firstUndecodedRow;
+            while (layers.get(layer).endRow <= row) {
+                layer++;
+            }
+            if (pending.hasChange(row)) {
+                var version = new Version(pending.share(row), pending.change(row));
+                index(version, latestLike(version), pending.time(row), layers.get(layer));
+            }
+        }
+    }
+
+    /** Returns the key's last unapplied write. */
+    private @Nullable Version latestOf(int share, Key key) {
+        long row = pending.find(share, key, pending.rows.end());
+        if (row == UNKNOWN || (row >= firstUndecodedRow && pending.hasChange(row))) {
+            decodeAll();
+        } else if (row < firstUnappliedRow) {
+            return null;
+        }
+        return latestLike(new Version(share, new Change.Delete(key)));
+    }
+
+    private void index(Version version, @Nullable Version earlier, long time, Layer layer) {
         version.time = earlier == null ? time : Math.max(time, earlier.time);
-        version.grownBytes = grownBytes;
-        version.successors = newest.successors;
+        version.successors = layer.successors;
         if (earlier != null && isPartial(version.change())) {
             version.earlier = earlier;
-            version.grownBytes += earlier.grownBytes;
             earlier.successors.add(version);
         }
-        newest.writes.add(version);
-        newest.latest.put(version, version);
-        // A prepared attempt may commit at an earlier time than its batch's, and must be found in that batch all the
-        // same.
-        recent.add(version.hash, Math.max(version.time, newest.after + 1));
-        if (version.grownBytes > SMALL_GROWTH_BYTES && version.grownBytes > newest.grownBytesIn(version.share)) {
-            layersWithLargeWrites += newest.grownBytes.isEmpty() ? 1 : 0;
-            newest.grownBytes.put(version.share, version.grownBytes);
-        }
+        layer.writes.add(version);
+        layer.latest.put(version, version);
         TreeEditor<Boolean> keys = sortedKeys.get(version.share);
         if (keys != null) {
             keys.put(version.change().key(), version.time, true);
@@ -214,7 +333,7 @@ final class UnappliedWrites {
         }
     }
 
-    /** Returns the last unapplied write of the same key. */
+    /** Returns the last decoded write of the same key. */
     private @Nullable Version latestLike(Version sought) {
         long writtenThrough = recent.timeOf(sought.hash);
         for (int i = layers.size() - 1; i >= 0; i--) {
@@ -233,21 +352,15 @@ final class UnappliedWrites {
 
     private final class DecidedShare implements ShareView {
         private final int id;
-        private final ShareObjects base;
 
-        DecidedShare(int id, ShareObjects base) {
+        DecidedShare(int id) {
             this.id = id;
-            this.base = base;
-        }
-
-        private @Nullable Version latestOf(Key key) {
-            return latestLike(new Version(id, key.hashCode(), new Change.Delete(key)));
         }
 
         @Override
         public byte @Nullable [] objectAt(Key key) {
-            Version version = latestOf(key);
-            return version == null ? base.objectAt(key) : workOut(version);
+            Version version = latestOf(id, key);
+            return version == null ? appliedAt(id, key).objectAt(key) : workOut(version);
         }
 
         private byte @Nullable [] workOut(Version last) {
@@ -260,7 +373,7 @@ final class UnappliedWrites {
                 byte[] object = version != null
                         ? version.object
                         : isPartial(unmerged.element().change())
-                                ? base.objectAt(last.change().key())
+                                ? appliedAt(id, last.change.key()).objectAt(last.change.key())
                                 : null;
                 for (Version next : unmerged) {
                     object = next.change().applyTo(object);
@@ -277,9 +390,9 @@ final class UnappliedWrites {
 
         @Override
         public int sizeOf(Key key) {
-            Version version = latestOf(key);
+            Version version = latestOf(id, key);
             if (version == null) {
-                return base.sizeOf(key);
+                return appliedAt(id, key).sizeOf(key);
             }
             byte[] object = workOut(version);
             return object == null ? -1 : object.length;
@@ -291,8 +404,9 @@ final class UnappliedWrites {
         }
 
         private ObjectEditor sortedObjects() {
+            decodeAll();
             return sortedObjects.computeIfAbsent(id, unused -> {
-                ObjectEditor objects = base.copyOfObjects();
+                ObjectEditor objects = applied.share(id).copyOfObjects();
                 layers.forEach(layer -> layer.writesTo(id).forEach(write -> objects.apply(write.change())));
                 return objects;
             });
@@ -305,19 +419,15 @@ final class UnappliedWrites {
 
         @Override
         public @Nullable Key writtenAfter(Span span, long time) {
-            Key written = decidedAfter(span, time);
-            return written != null ? written : base.writtenAfter(span, time);
-        }
-
-        private @Nullable Key decidedAfter(Span span, long time) {
             if (span instanceof KeyRange range) {
-                return sortedKeys().firstAfter(range, time);
+                Key written = sortedKeys().firstAfter(range, time);
+                return written != null ? written : applied.share(id).writtenAfter(range, time);
             }
-            Version version = latestOf(span.from());
-            return version != null && version.time > time ? span.from() : null;
+            return lastWriteOf(span.from()) > time ? span.from() : null;
         }
 
         private TreeEditor<Boolean> sortedKeys() {
+            decodeAll();
             return sortedKeys.computeIfAbsent(id, unused -> {
                 var keys = new TreeEditor<Boolean>();
                 layers.forEach(layer -> layer.writesTo(id)
@@ -328,33 +438,25 @@ final class UnappliedWrites {
 
         @Override
         public long lastWriteOf(Key key) {
-            Version version = latestOf(key);
-            return Math.max(version == null ? 0 : version.time, base.lastWriteOf(key));
-        }
-
-        @Override
-        public long horizon() {
-            return base.horizon();
+            return UnappliedWrites.this.lastWriteOf(id, key);
         }
 
         @Override
         public long largestBytes() {
-            long grownBytes = SMALL_GROWTH_BYTES;
-            for (int i = 0; layersWithLargeWrites > 0 && i < layers.size(); i++) {
-                grownBytes = Math.max(grownBytes, layers.get(i).grownBytesIn(id));
-            }
-            return base.largestBytes() + grownBytes;
+            return largestBytesIn(id);
         }
 
         @Override
         public boolean apply(Change change, long time) {
             if (change instanceof Change.Delete) {
-                Version earlier = latestOf(change.key());
-                if (earlier == null ? base.sizeOf(change.key()) < 0 : earlier.change() instanceof Change.Delete) {
+                Version earlier = latestOf(id, change.key());
+                if (earlier == null
+                        ? appliedAt(id, change.key()).sizeOf(change.key()) < 0
+                        : earlier.change() instanceof Change.Delete) {
                     return false;
                 }
             }
-            add(new Version(id, change.key().hashCode(), change), time, Growth.bytesOf(change));
+            add(id, change, time);
             return true;
         }
     }

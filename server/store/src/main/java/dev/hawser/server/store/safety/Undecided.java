@@ -52,6 +52,10 @@ public final class Undecided {
         return new AttemptId(id.id(), id.number());
     }
 
+    boolean isEmpty() {
+        return attempts.isEmpty();
+    }
+
     public Collection<Prepared> all() {
         return Collections.unmodifiableCollection(attempts.values());
     }

@@ -5,7 +5,6 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
@@ -18,7 +17,6 @@ import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.claims.Stakes;
 import dev.hawser.server.store.log.Obstacle;
-import dev.hawser.server.store.log.Rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,43 +64,6 @@ public final class Validator {
         return obstacle;
     }
 
-    /**
-     * Returns true only if a plain attempt passes, and costs so little that no {@link Effort} or {@link Rehearsal} would count it. Unlike
-     * those, and {@link #validate}, it seldom decodes anything. It has no guards, so that leaves its reads and the marks.
-     *
-     * <p>Each of its deletes must also find an object, so that its writes are its changes.
-     */
-    boolean isClear(Attempt attempt, PlainParts parts) {
-        if (misplaced(attempt) != null || state.undecided.marks().mayMeet(attempt)) {
-            return false;
-        }
-        long snapshot = attempt.snapshot();
-        long mostBytes = 0;
-        for (int part = 0; part < parts.size(); part++) {
-            int id = parts.share(part);
-            ShareView share = state.share(id);
-            for (int read = parts.firstRead(part); read < parts.firstWrite(part); read++) {
-                if (snapshot < share.horizon()
-                        || (state.mayBeWrittenAfter(id, parts.hash(read), snapshot)
-                                && share.writtenAfter(parts.key(read), snapshot) != null)) {
-                    return false;
-                }
-            }
-            for (int write = parts.firstWrite(part); write < parts.itemsThrough(part); write++) {
-                mostBytes += share.largestBytes();
-                if (parts.isDelete(write) && share.sizeOf(parts.key(write)) < 0) {
-                    return false;
-                }
-                if (parts.isReplace(write)
-                        && parts.write(write) instanceof Write.Replace replace
-                        && !replace.covers(share.objectAt(replace.key()))) {
-                    return false;
-                }
-            }
-        }
-        return mostBytes <= Effort.LITTLE_BYTES;
-    }
-
     /** Finds a share that the group does not serve, or a time that it cannot have given. */
     private @Nullable Obstacle misplaced(Attempt attempt) {
         // These come first, as a snapshot of a share that is or was elsewhere may lie beyond all of this group's times.
@@ -147,16 +108,15 @@ public final class Validator {
     @Nullable
     Obstacle staleRead(Attempt attempt) {
         for (Part part : attempt.parts()) {
-            ShareView share = state.share(part.share());
-            boolean deletesForgotten = attempt.snapshot() < share.horizon();
             for (Span read : part.reads()) {
-                boolean isUntouched = read instanceof Key key
-                        && !state.mayBeWrittenAfter(part.share(), key.hashCode(), attempt.snapshot());
-                Key written = isUntouched ? null : share.writtenAfter(read, attempt.snapshot());
+                boolean deletesForgotten = state.applied().hasForgottenDeleteAfter(part.share(), attempt.snapshot());
+                Key written = state.writtenAfter(part.share(), read, attempt.snapshot());
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
                 }
-                if (deletesForgotten && (read instanceof KeyRange || share.sizeOf(read.from()) < 0)) {
+                if (deletesForgotten
+                        && (read instanceof KeyRange
+                                || state.share(part.share()).sizeOf(read.from()) < 0)) {
                     return Obstacle.lasting(Denial.Reason.SNAPSHOT_TOO_OLD, part.share(), read.from());
                 }
             }
@@ -200,6 +160,9 @@ public final class Validator {
     }
 
     private @Nullable Obstacle brokenCondition(Part part, Stakes stakes) {
+        if (part.guards().isEmpty() && part.writes().isEmpty()) {
+            return null;
+        }
         ShareView share = state.share(part.share());
         Map<Key, Escrow> escrows = new TreeMap<>();
         Function<Key, Escrow> newEscrow = key -> new Escrow(state, part.share(), key);

@@ -34,7 +34,7 @@ class VerdictsByBirthTest {
                 long from = random.nextInt(300) == 0 ? 0 : birth - random.nextInt(10);
                 var removed = expected.subMap(from, true, birth, true).values();
                 List<Verdict> shown = new ArrayList<>();
-                verdicts.remove(from, birth, shown::add);
+                shown.addAll(verdicts.remove(from, birth));
                 assertThat(shown)
                         .isEqualTo(removed.stream()
                                 .filter(each -> !each.groups().isEmpty())

@@ -18,6 +18,7 @@ import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.IdRanges;
+import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayDeque;
@@ -25,8 +26,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,7 +38,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Random commands on few keys, decided up to four batches ahead of the log. Every vote, entry and object must be what comes of deciding
- * each attempt only when all before it has been applied, as a log of format 5 is replayed.
+ * each attempt only when all before it has been applied, as a log of format 5 is replayed. The objects lag behind
+ * the log for a random while, and half of the plain attempts come by way of a table.
  */
 class DecidingAheadTest {
     private static final Key LIST = Key.of("list");
@@ -43,7 +47,7 @@ class DecidingAheadTest {
     private static final Key COUNTER = Key.of("counter");
     private static final int SHARES = 3;
 
-    private record Proposal(byte[] bytes, List<Command> commands) {}
+    private record Proposal(byte[] bytes, List<Command> commands, Map<Integer, Vote> tabled) {}
 
     private final Set<String> kindsOfVotes = new TreeSet<>();
 
@@ -63,10 +67,12 @@ class DecidingAheadTest {
         private final long seed;
         private final boolean isMostlyPlain;
         private final SplittableRandom random;
+        private final SplittableRandom lag;
         private final GroupState state = new GroupState(0);
         private final GroupState inTurn = new GroupState(0);
         private final Deque<Proposal> proposed = new ArrayDeque<>();
         private final List<Command.Validate> sent = new ArrayList<>();
+        private final Deque<Runnable> helper = new ArrayDeque<>();
         private int term = 1;
         private Decider decider = new Decider(state, term);
         private long stamp;
@@ -75,6 +81,8 @@ class DecidingAheadTest {
             this.isMostlyPlain = isMostlyPlain;
             this.seed = seed;
             random = new SplittableRandom(seed);
+            state.shareWorkWith(helper::add, 0);
+            lag = new SplittableRandom(-seed);
         }
 
         void play() {
@@ -87,6 +95,12 @@ class DecidingAheadTest {
                 } else {
                     applyOldest();
                 }
+                while (!helper.isEmpty() && lag.nextInt(6) == 0) {
+                    helper.remove().run();
+                }
+            }
+            for (int share = 1; share <= SHARES; share++) {
+                assertThat(contentsOf(state, share)).as("seed %s", seed).isEqualTo(contentsOf(inTurn, share));
             }
         }
 
@@ -94,18 +108,25 @@ class DecidingAheadTest {
             stamp += random.nextInt(3) * 10L;
             Decider.Draft draft = decider.begin(stamp, 0, 0);
             List<Command> commands = new ArrayList<>();
+            Map<Integer, Vote> tabled = new TreeMap<>();
             for (int count = random.nextInt(6); count > 0; count--) {
                 Command command = sent.isEmpty() || random.nextInt(5) < 3 ? newAttempt() : followUp();
+                long time = lag.nextBoolean() ? ScriptedGroup.tryCommit(draft, command) : 0;
+                if (time > 0) {
+                    tabled.put(commands.size(), new Vote.Committed(time));
+                } else {
+                    draft.decide(ScriptedGroup.asReceived(command));
+                }
                 commands.add(command);
-                draft.decide(ScriptedGroup.asReceived(command));
             }
-            proposed.add(new Proposal(draft.finish(), commands));
+            proposed.add(new Proposal(draft.finish(), commands, tabled));
         }
 
         private void applyOldest() {
             Proposal proposal = proposed.remove();
             Applier.Result result = Applier.apply(state, state.index() + 1, proposal.bytes);
-            List<@Nullable Vote> votes = decider.onApplied(result);
+            List<@Nullable Vote> votes = new ArrayList<>(decider.onApplied(result));
+            proposal.tabled.forEach(votes::add);
 
             Batch batch = Batch.decode(proposal.bytes);
             Iterator<Command> reaches = batch.effects().stream()
@@ -137,6 +158,13 @@ class DecidingAheadTest {
                     .as("seed %s", seed)
                     .isEqualTo(replayed.step().entries());
             assertThat(state.last()).as("seed %s", seed).isEqualTo(inTurn.last());
+            Key key = Key.of("key" + lag.nextInt(6));
+            long snapshot = state.last() - lag.nextInt(30);
+            if (!state.hasForgottenDeleteAfter(2, snapshot)) {
+                assertThat(state.writtenAfter(2, key, snapshot))
+                        .as("seed %s", seed)
+                        .isEqualTo(inTurn.writtenAfter(2, key, snapshot));
+            }
         }
 
         /** A no may have several reasons, and a vote that is repeated may have been overtaken by its attempt's end. */
@@ -273,5 +301,13 @@ class DecidingAheadTest {
                 default -> new Change.Add(COUNTER, random.nextInt(-2, 3));
             };
         }
+    }
+
+    /** It leaves out the time of the last write, which an old log raises even for the delete of an absent key. */
+    private static byte[] contentsOf(GroupState state, int share) {
+        ShareCopy copy = state.share(share).freeze();
+        return new ShareCopy(copy.objects(), copy.deletes(), 0, copy.horizon())
+                .chunks(1 << 20)
+                .next();
     }
 }

@@ -10,6 +10,8 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.BundledAttempt;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Command;
 import java.util.Arrays;
@@ -90,5 +92,18 @@ public final class ScriptedGroup {
 
     private static <T> List<T> only(Class<T> type, Object[] steps) {
         return Arrays.stream(steps).filter(type::isInstance).map(type::cast).toList();
+    }
+
+    /** Has the draft commit an attempt on one group as if it had come in a bundle, and returns the time, or 0. */
+    static long tryCommit(Decider.Draft draft, Command command) {
+        if (!(command instanceof Command.Validate validate) || validate.groups().size() > 1) {
+            return 0;
+        }
+        var out = new ByteWriter();
+        new BundledAttempt(validate.attempt(), validate.author()).write(out);
+        var table = new PlainAttempts(1);
+        table.add(out.toArray(), 0, out.size());
+        draft.prefetch(table);
+        return table.isPlain(0) ? draft.tryCommit(table, 0) : 0;
     }
 }

@@ -1,0 +1,142 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.server.shares.ChangeQueue;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.history.Recorder;
+import dev.hawser.server.store.log.Command;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
+
+/**
+ * A group's shares, and the recorder of their history. Changing objects is mostly waiting for memory, and neither a vote nor the feed needs
+ * it. So another thread does it, a little after each batch has been applied.
+ *
+ * <p>Nobody can tell. {@link #current} and {@link #recorder} catch up first, and what they return may be used until more is applied.
+ * Only {@link #lagging} does not, and is for those who know that no change to their key is on its way.
+ */
+final class LaggingShares {
+    /** So many bytes of commits take a few milliseconds, which is then the longest wait for catching up. */
+    private static final int MAX_LAG_BYTES = 512 << 10;
+
+    /** Only the group's thread changes this map, and only when it has caught up. */
+    private final IntMap<ShareObjects> byId = new IntMap<>();
+
+    private final ShareObjects neverWritten = new ShareObjects();
+    private final ChangeQueue changes = new ChangeQueue(id -> Objects.requireNonNull(byId.get(id)));
+    private SharedTasks tasks = new SharedTasks(Runnable::run);
+    private int handOverBytes;
+    private Recorder recorder = new Recorder();
+    private long forgottenThrough;
+    private volatile long index;
+
+    /** From now on the helper gets all work on more than so many bytes of commits. */
+    void shareWorkWith(Executor helper, int leastBytes) {
+        catchUp();
+        tasks = new SharedTasks(helper);
+        handOverBytes = leastBytes;
+    }
+
+    void recordWith(Recorder given) {
+        catchUp();
+        recorder = given;
+        changes.observeWith(given);
+    }
+
+    void catchUp() {
+        tasks.reduceTo(0);
+    }
+
+    IntMap<ShareObjects> current() {
+        catchUp();
+        return byId;
+    }
+
+    Recorder recorder() {
+        catchUp();
+        return recorder;
+    }
+
+    /** Returns a share that another thread may be changing. See {@link ShareObjects} for what can be asked of it. */
+    ShareObjects lagging(int id) {
+        ShareObjects share = byId.get(id);
+        return share == null ? neverWritten : share;
+    }
+
+    void createIfAbsent(int id) {
+        if (byId.get(id) == null) {
+            current().put(id, new ShareObjects());
+        }
+    }
+
+    /** Adds up a number of each share, which may be a moment old. */
+    long sum(ToLongFunction<ShareObjects> number) {
+        return byId.values().stream().mapToLong(number).sum();
+    }
+
+    /** Returns the index of a batch whose changes have all been made. */
+    long index() {
+        return index;
+    }
+
+    /** Returns a time that the horizon of no share will pass by catching up. */
+    long forgottenThrough() {
+        return forgottenThrough;
+    }
+
+    /** Runs the task when the shares have all that has been applied so far, and nothing more. */
+    void then(Runnable task) {
+        if (tasks.weight() == 0) {
+            task.run();
+        } else {
+            tasks.add(1, task);
+        }
+    }
+
+    void beginBatch(long previousIndex, long lastBefore, long batchIndex, long timeOfDayMicros) {
+        then(() -> recorder.beginBatch(previousIndex, lastBefore, batchIndex, timeOfDayMicros));
+    }
+
+    /** Takes encoded {@link Command.Committed}s, all of whose shares have been created. */
+    void commit(Slice commits) {
+        tasks.add(commits.length(), () -> {
+            for (ByteReader in = commits.reader(); in.hasMore(); ) {
+                queueChanges((Command.Committed) Command.read(in));
+            }
+            changes.flush();
+        });
+    }
+
+    private void queueChanges(Command.Committed commit) {
+        recorder.expectCommit(commit);
+        for (ByteReader in = commit.entries().reader(); in.hasMore(); ) {
+            int share = in.readInt();
+            LogEntry.readTime(in);
+            for (int next = in.skipBytes(); next < in.position(); ) {
+                next = changes.add(share, commit.time(), in.array(), next, in.position());
+            }
+        }
+    }
+
+    void forgetDeletesThrough(long time) {
+        forgottenThrough = Math.max(forgottenThrough, time);
+        tasks.add(handOverBytes + 1L, () -> byId.values().forEach(share -> share.forgetDeletesThrough(time)));
+    }
+
+    void endBatch(long batchIndex, long settled, int expectedGroups) {
+        then(() -> {
+            recorder.endBatch(settled, expectedGroups);
+            index = batchIndex;
+        });
+        if (tasks.weight() > handOverBytes) {
+            tasks.askForHelp();
+            tasks.reduceTo(MAX_LAG_BYTES);
+        } else {
+            catchUp();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.PlainAttempts;
+import dev.hawser.server.store.log.Rehearsal;
+
+/**
+ * Finds most plain attempts <em>clear</em> by their bytes. A clear attempt would pass the {@link Validator} and the {@link Rehearsal}, and each of its
+ * deletes finds an object, so that its writes are its changes. Any doubt is left to those two, so this class decides no vote.
+ */
+final class PlainValidator {
+    /** No object that a plain attempt patches comes near the limit on objects, if all of them together are within this. */
+    private static final long MAX_PATCHED_BYTES = 64 << 10;
+
+    private final DecidedState decided;
+    private final GroupState applied;
+    private final Effort effort;
+
+    PlainValidator(DecidedState decided, Effort effort) {
+        this.decided = decided;
+        this.effort = effort;
+        applied = decided.applied();
+    }
+
+    boolean isClear(PlainAttempts attempts, int attempt) {
+        if (attempts.snapshot(attempt) > decided.last
+                || attempts.birth(attempt) > decided.last + TxId.BIRTH_SLACK_MICROS
+                || (!decided.undecided.isEmpty() && decided.undecided.marks().mayMeet(attempts, attempt))) {
+            return false;
+        }
+        long patchedBytes = 0;
+        for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
+            int share = attempts.share(part);
+            if (decided.deleted.contains(share)
+                    || !applied.moves.serves(share)
+                    || !areReadsCurrent(attempts, attempt, part)) {
+                return false;
+            }
+            long largestBytes = decided.writes.largestBytesIn(share);
+            for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
+                int kind = attempts.array(attempt)[attempts.writeStart(write)];
+                if (kind == ChangeCursor.DELETE
+                        ? !isPresent(attempts, attempt, share, write)
+                        : kind == Write.REPLACE
+                                && isPresent(attempts, attempt, share, write)
+                                && !covers(attempts, attempt, share, write)) {
+                    return false;
+                }
+                if (kind == ChangeCursor.PATCH || kind == Write.REPLACE) {
+                    patchedBytes += largestBytes + attempts.writeEnd(write) - attempts.keyEnd(write);
+                }
+            }
+        }
+        return patchedBytes <= MAX_PATCHED_BYTES && effort.trySpend(patchedBytes);
+    }
+
+    private boolean areReadsCurrent(PlainAttempts attempts, int attempt, int part) {
+        int share = attempts.share(part);
+        long snapshot = attempts.snapshot(attempt);
+        if (attempts.firstRead(part) < attempts.firstWrite(part) && applied.hasForgottenDeleteAfter(share, snapshot)) {
+            return false;
+        }
+        for (int read = attempts.firstRead(part); read < attempts.firstWrite(part); read++) {
+            if (decided.mayBeWrittenAfter(share, attempts.hash(read), snapshot)
+                    && decided.lastWriteOf(share, attempts.key(attempt, read)) > snapshot) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isPresent(PlainAttempts attempts, int attempt, int share, int write) {
+        return decided.writes.isSettled(attempts, attempt, share, write)
+                ? applied.objects
+                        .lagging(share)
+                        .has(
+                                attempts.array(attempt),
+                                attempts.keyStart(write),
+                                attempts.keyEnd(write),
+                                attempts.hash(write))
+                : decided.share(share).sizeOf(attempts.key(attempt, write)) >= 0;
+    }
+
+    private boolean covers(PlainAttempts attempts, int attempt, int share, int write) {
+        int start = attempts.writeStart(write);
+        var replace = (Write.Replace)
+                Write.read(new ByteReader(attempts.array(attempt), start, attempts.writeEnd(write) - start));
+        return replace.covers(decided.share(share).objectAt(replace.key()));
+    }
+}
