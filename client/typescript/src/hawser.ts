@@ -1,3 +1,4 @@
+import { FETCH_IN_BODY, fetchWith } from './remote/fetch.js';
 import type { ConnectionState } from './connection/connection.js';
 import { requireSendable } from './connection/requests.js';
 import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
@@ -102,6 +103,27 @@ export class Hawser extends Handle {
   create(names: readonly string[]): Promise<Share[]>;
   create(names: string | readonly string[]): Promise<Share | Share[]> {
     return this.#open(names, true);
+  }
+
+  /**
+   * Finds a share without opening it, so nothing of it is downloaded. The result holds nothing, and needs no closing.
+   *
+   * Its collections work in transactions and in `fetch`. Each read of a key, or of a page of a range, takes a round trip to the share's
+   * leader, after which the body starts again. A blind write takes none. In a transaction these reads are of its snapshot, and are checked
+   * like any other. Snapshots, watchers and `awaitChange` need the share open. While it is, transactions read the local copy.
+   */
+  async remote(name: string): Promise<Share> {
+    requireSendable([name]);
+    return new Share(await this.#engine.calls.fetcher.find(name, this.#deadlineMs));
+  }
+
+  /**
+   * Runs a block whose reads go to the cluster, and resolves to its value. It can read the collections of any share, and follow any `Ref`.
+   * All its reads are of one moment, which has every commit that was confirmed before the call. The block must be synchronous, and runs more than once.
+   */
+  fetch<T>(block: (context: ReadContext) => T): Promise<T> {
+    requireOutsideBody(FETCH_IN_BODY);
+    return fetchWith(this.#engine.calls.fetcher, block, this.#deadlineMs);
   }
 
   /** @internal Returns another handle on a share that is open, without waiting for its copy to be current. */

@@ -69,15 +69,15 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected reader(context: ReadContext): ShareReader {
-    return this.#checked(this.identity.find((name) => context.reader(name)));
+    return this.#checked(this.identity.find((name, share) => context.reader(name, share)));
   }
 
   protected writer(tx: Transaction): ShareWriter {
-    return this.#checked(this.identity.find((name) => tx.writer(name)));
+    return this.#checked(this.identity.find((name, share) => tx.writer(name, share)));
   }
 
-  protected stored(context: ReadContext, range = this.range, limit?: number): Entry[] {
-    return this.reader(context).scan(range, limit);
+  protected stored(context: ReadContext, range = this.range, limit?: number, backwards?: boolean): Entry[] {
+    return this.reader(context).scan(range, limit, backwards);
   }
 
   protected decode<V>({ key, object }: Entry): V {

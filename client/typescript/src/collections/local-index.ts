@@ -1,3 +1,4 @@
+import { allOf } from '../kernel/selection.js';
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
@@ -80,6 +81,7 @@ export class Index<A, K, V> extends Handle {
 
   #moveTo(context: ReadContext): ShareReader {
     const reader = this.#source.reader(context);
+    reader.load?.(allOf(this.#source.range));
     const wasWhole = this.#leftOut.size === 0;
     for (const key of diff(this.#indexed, reader.tree, this.#source.range)) {
       this.#remove(key);

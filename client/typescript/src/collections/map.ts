@@ -101,14 +101,20 @@ export class SharedMap<K, V> extends SharedCollection {
     return true;
   }
 
-  /** Returns entries in the order of their keys, from `from` up to but not including `to`. By default, all. */
-  scan(context: ReadContext, { from, to, limit }: { from?: K; to?: K; limit?: number } = {}): Map<K, V> {
+  /** Returns entries in the order of their keys, from `from` up to but not including `to`. By default, all. With `backwards`, it starts at the highest key. */
+  scan(
+    context: ReadContext,
+    { from, to, limit, backwards }: { from?: K; to?: K; limit?: number; backwards?: boolean } = {},
+  ): Map<K, V> {
     const range = {
       from: from === undefined ? this.range.from : this.#encode(from),
       to: to === undefined ? this.range.to : this.#encode(to),
     };
     return new Map(
-      this.stored(context, range, limit).map((entry) => [this.#decode(entry.key), this.read(context, entry)]),
+      this.stored(context, range, limit, backwards).map((entry) => [
+        this.#decode(entry.key),
+        this.read(context, entry),
+      ]),
     );
   }
 
@@ -190,10 +196,10 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 }
 
-/** Reads what a reference points to. Its share must be open. It never reaches a later share of the same name, but throws. */
+/** Reads what a reference points to. Only a snapshot needs its share to be open. It never reaches a later share of the same name, but throws. */
 export function follow<T>(context: ReadContext, ref: Ref<T>): T | undefined {
-  const object = new ShareIdentity(ref.share, ref.generation)
-    .find((name) => context.reader(name))
+  const object = new ShareIdentity(ref.share, ref.generation, true)
+    .find((name, share) => context.reader(name, share))
     .get(checkedKey(ref.key));
   return object && decodeAt<T>(ref.share, ref.key, object);
 }

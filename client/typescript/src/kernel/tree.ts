@@ -36,6 +36,20 @@ export function remove(tree: Tree, key: Key): Tree {
   return balanced(tree.left, next, remove(tree.right, next.key));
 }
 
+/** Returns the last entries of the range, from the highest key down. */
+export function scanBackwards(tree: Tree, range: KeyRange, limit: number): Entry[] {
+  const entries: Entry[] = [];
+  const visit = (at: Tree): void => {
+    if (!at) return;
+    if (at.key < range.to) visit(at.right);
+    if (entries.length >= limit || at.key < range.from) return;
+    if (at.key < range.to) entries.push(at);
+    visit(at.left);
+  };
+  visit(tree);
+  return entries;
+}
+
 /** Returns the first entries of the range, in order. */
 export function scan(tree: Tree, range: KeyRange, limit = Infinity): Entry[] {
   const entries: Entry[] = [];

@@ -1,3 +1,4 @@
+import { Fetcher } from '../remote/extracts.js';
 import type { Connection } from '../connection/connection.js';
 import type { Requests } from '../connection/requests.js';
 import { type Outcome, type Refused, refused, refusedFor } from '../outcomes.js';
@@ -67,6 +68,7 @@ export class Calls {
   readonly lines = new Lines(this.admission.overall, this.#outages);
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
+  readonly fetcher: Fetcher;
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
   /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */
@@ -89,7 +91,9 @@ export class Calls {
     readonly ids: Ids,
     /** Closes a share that has been deleted, without waiting for the gateway's notice. */
     readonly dropDeleted: (share: number) => void,
-  ) {}
+  ) {
+    this.fetcher = new Fetcher(requests);
+  }
 
   async run<T>(
     body: (tx: Transaction) => T,

@@ -1,3 +1,4 @@
+import type { Place } from '../remote/extracts.js';
 import { Moment } from '../connection/moment.js';
 import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { type Refused, refused } from '../outcomes.js';
@@ -30,9 +31,12 @@ export class Delivery {
     private readonly attempts: Attempts,
     readonly attempt: Attempt,
     label = '',
+    remote: readonly Place[] = [],
   ) {
     // The groups are part of the message, so that every copy goes to the same ones, whichever gateway passes it on.
-    const groups = attempt.parts.map(({ share }) => calls.movedTo.get(share) ?? 0);
+    const groups = attempt.parts.map(
+      ({ share }) => remote.find((place) => place.share === share)?.movedTo ?? calls.movedTo.get(share) ?? 0,
+    );
     this.message = encode({ kind: 'submit', attempt, groups, label });
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }

@@ -1,3 +1,7 @@
+import type { Key } from '../kernel/keys.js';
+import { type Extracts, NOTHING } from '../remote/extracts.js';
+import { RemoteWriter } from '../remote/remote-writer.js';
+import type { ShareIdentity } from '../view/share-identity.js';
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
 import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
@@ -18,7 +22,7 @@ export interface Transaction extends ReadContext {
   /** @internal */
   readonly edits: Edits;
   /** @internal */
-  writer(share: string): ShareWriter;
+  writer(share: string, identity?: ShareIdentity): ShareWriter;
 }
 
 /** Reads a snapshot, and remembers what was read. */
@@ -30,7 +34,7 @@ export class TrackedReads implements ReadContext {
 
   constructor(
     protected snapshot: Snapshot,
-    private readonly otherForms?: OtherForms,
+    protected readonly otherForms?: OtherForms,
   ) {}
 
   get time(): number {
@@ -90,6 +94,7 @@ export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
   readonly edits = new Edits();
+  readonly remoteWriters: RemoteWriter[] = [];
   awaitsChange = false;
   misuse: Error | undefined;
   #isOver = false;
@@ -100,6 +105,10 @@ export class Draft extends TrackedReads implements Transaction {
     readonly id: TransactionId,
     readonly run: number,
     otherForms?: OtherForms,
+    private readonly remotes?: {
+      extracts(snapshot: Snapshot): Extracts;
+      readonly suspects: ReadonlySet<Key> | undefined;
+    },
   ) {
     super(snapshot, otherForms);
   }
@@ -129,17 +138,36 @@ export class Draft extends TrackedReads implements Transaction {
   }
 
   awaitChange(): never {
+    const remote = this.remoteWriters.find((writer) => writer.toPart().reads.length > 0);
+    if (remote)
+      throw new TypeError(
+        `Share '${remote.base.name}' is not open, so this process hears of no change to it. Open it to wait for one.`,
+      );
     this.awaitsChange = true;
     throw new Error('This run of the transaction has ended, to wait for a change. A body must not catch this.');
   }
 
-  override reader(share: string): ShareWriter {
+  override reader(share: string, identity?: ShareIdentity): ShareWriter {
     if (this.#isOver) throw new Error("This transaction's body has returned. Use a transaction only inside its body.");
-    return super.reader(share);
+    const { snapshot, remotes } = this;
+    if (!identity?.isRemote || !remotes || snapshot.copies.has(share) || snapshot.unavailableShares.includes(share))
+      return super.reader(share);
+    const known = this.writers.get(share);
+    if (known) return known;
+    const writer = new RemoteWriter(
+      identity,
+      remotes.extracts(snapshot).of(identity),
+      this.otherForms,
+      remotes.suspects,
+    );
+    this.remoteWriters.push(writer);
+    if (!writer.fetched.place) writer.load(NOTHING);
+    this.writers.set(share, writer);
+    return writer;
   }
 
-  writer(share: string): ShareWriter {
-    return this.reader(share);
+  writer(share: string, identity?: ShareIdentity): ShareWriter {
+    return this.reader(share, identity);
   }
 
   /** Of a run that threw or waits, only the reads count. */
@@ -155,6 +183,10 @@ export class Draft extends TrackedReads implements Transaction {
   deletedShareOf(parts: readonly Part[]): string | undefined {
     const isUsed = (id: number) => parts.some(({ share }) => share === id);
     return [...this.writers.values()].find(({ base }) => base.identity.isDeleted && isUsed(base.id))?.base.name;
+  }
+
+  get lacksRemoteObjects(): boolean {
+    return this.remoteWriters.some(({ need, lostOn }) => need || lostOn !== undefined);
   }
 
   get shareWriters(): ShareWriter[] {
@@ -177,6 +209,6 @@ export class Draft extends TrackedReads implements Transaction {
   }
 
   get #isStopped(): boolean {
-    return this.awaitsChange || this.inDoubt !== undefined || this.unavailable.size > 0;
+    return this.awaitsChange || this.inDoubt !== undefined || this.unavailable.size > 0 || this.lacksRemoteObjects;
   }
 }

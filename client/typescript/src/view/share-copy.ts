@@ -1,9 +1,10 @@
+import { type Selection, through } from '../kernel/selection.js';
 import { InDoubtError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { readFields } from '../kernel/fields.js';
-import { contains, firstInBoth, type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
+import { contains, firstInBoth, type Key, type KeyRange, type Span } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
-import { diff, type Entry, get, scan, type Tree } from '../kernel/tree.js';
+import { diff, type Entry, get, scan, scanBackwards, type Tree } from '../kernel/tree.js';
 import type { Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { readSpan } from '../wire/attempt.js';
@@ -32,6 +33,9 @@ export abstract class ShareReader extends Handle {
   /** Notes that the reader's result rests on these keys, and throws if one is in doubt. */
   abstract dependOn(span: Span): void;
 
+  /** Ends the run unless the tree has the selected objects, as it always does if the share is open. */
+  load?(selection: Selection): void;
+
   /** Returns the reader's own writes so far that name the key. */
   abstract writesTo(key: Key): readonly Write[];
 
@@ -41,10 +45,12 @@ export abstract class ShareReader extends Handle {
   }
 
   /** A scan that reaches its limit does not depend on what lies past its last entry. */
-  scan(range: KeyRange, limit = Infinity): Entry[] {
+  scan(range: KeyRange, limit = Infinity, backwards = false): Entry[] {
     if (limit <= 0 || range.from >= range.to) return [];
-    const entries = scan(this.tree, range, limit);
-    this.dependOn(entries.length < limit ? range : { from: range.from, to: successor(entries.at(-1)!.key) });
+    const selection = { ...range, limit, backwards };
+    this.load?.(selection);
+    const entries = (backwards ? scanBackwards : scan)(this.tree, range, limit);
+    this.dependOn(entries.length < limit ? range : through(selection, entries.at(-1)!.key));
     return entries;
   }
 }

@@ -12,13 +12,15 @@ export class ShareIdentity {
   constructor(
     readonly name: string,
     readonly generation: number,
+    /** Whether a transaction fetches from it if it is not open. */
+    readonly isRemote = false,
   ) {}
 
   /** Returns what the function finds by the name, and throws unless that is this share. */
-  find<Reader extends ShareReader>(byName: (name: string) => Reader): Reader {
+  find<Reader extends ShareReader>(byName: (name: string, share: ShareIdentity) => Reader): Reader {
     let reader: Reader;
     try {
-      reader = byName(this.name);
+      reader = byName(this.name, this);
     } catch (failure) {
       throw this.isDeleted && failure instanceof ShareNotOpenError ? new ShareDeletedError(this.name) : failure;
     }

@@ -13,7 +13,7 @@ export interface ReadContext {
   /** The cluster's time of the state that is read. It is no date, and only its order matters. */
   readonly time: number;
   /** @internal */
-  reader(share: string): ShareReader;
+  reader(share: string, identity?: ShareIdentity): ShareReader;
   /** @internal Only a transaction has them. */
   readonly edits?: Edits;
 }

@@ -1,3 +1,4 @@
+import type { Selection } from '../kernel/selection.js';
 import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Births, type Claim, writeAttempt, writeClaim, writeDelivered } from './attempt.js';
 import { type Bookmark, writeBookmark } from './bookmark.js';
@@ -13,6 +14,8 @@ export type Question =
   | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'locate'; name: string }
+  /** Without a generation, it means whichever share has the name. */
+  | { kind: 'fetch'; share: string; generation?: number; time: number; latest: boolean; selection: Selection }
   | { kind: 'openFeed'; consumer: string; pattern: string; fromNow: boolean }
   | { kind: 'readFeed'; pattern: string; after: HistoryPosition; maxBytes: number }
   | { kind: 'keepPosition'; consumer: string; serial: number; position: HistoryPosition }
@@ -120,6 +123,21 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(83).varint(message.request);
     case 'removeConsumer':
       return out.byte(84).varint(message.request).string(message.consumer).varint(message.serial);
+    case 'fetch': {
+      const { request, share, generation = -1, time, latest, selection } = message;
+      out
+        .byte(90)
+        .varint(request)
+        .string(share)
+        .varint(generation + 1)
+        .varint(time)
+        .bool(latest);
+      return out
+        .key(selection.from)
+        .key(selection.to)
+        .varint(Math.min(Math.ceil(selection.limit), 0x7fffffff))
+        .bool(selection.backwards);
+    }
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':

@@ -61,6 +61,17 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
+  | {
+      kind: 'fetched';
+      request: number;
+      share: number;
+      generation: number;
+      movedTo: number;
+      since: number;
+      through: number;
+      range: { from: Key; to: Key };
+      objects: Uint8Array;
+    }
   | { kind: 'consumers'; request: number; cluster: bigint; time: number; consumers: ConsumerEntry[] }
   | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
@@ -154,6 +165,18 @@ function readMessage(input: Reader): ToProcess {
         share: input.varint(),
         group: input.varint(),
         leader: input.varint(),
+      };
+    case 90:
+      return {
+        kind: 'fetched',
+        request: input.varint(),
+        share: input.varint(),
+        generation: input.varint(),
+        movedTo: input.varint(),
+        since: input.varint(),
+        through: input.varint(),
+        range: { from: input.key(), to: input.key() },
+        objects: input.bytes(),
       };
     case 32:
       return { kind: 'done', request: input.varint() };

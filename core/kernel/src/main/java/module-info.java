@@ -6,6 +6,7 @@ module dev.hawser.kernel {
     exports dev.hawser.kernel.commit;
     exports dev.hawser.kernel.history;
     exports dev.hawser.kernel.keys;
+    exports dev.hawser.kernel.lookup;
     exports dev.hawser.kernel.objects;
     exports dev.hawser.kernel.runtime;
     exports dev.hawser.kernel.values;

@@ -71,6 +71,32 @@ public interface Hawser extends AutoCloseable {
     /** Does what {@link #create(List)} does, without blocking. Cancelling ends only the wait, so the shares may still be made. */
     CompletableFuture<List<Share>> createAsync(List<String> names);
 
+    /**
+     * Finds a share without opening it, so nothing of it is downloaded. Blocks. The result holds nothing, and needs no closing.
+     *
+     * <p>Its collections work in transactions and in {@link #fetch}. Each read of a key, or of a page of a range, takes a round trip to the
+     * share's leader, and a blind write takes none. In a transaction these reads are of its snapshot, and are checked like any other.
+     * Snapshots, watchers and {@link Transaction#awaitChange} need the share open. While it is, transactions read the local copy.
+     *
+     * @throws NoSuchShareException if it was never created, or has been deleted
+     */
+    Share remote(String name);
+
+    /** Does what {@link #remote} does, without blocking. */
+    CompletableFuture<Share> remoteAsync(String name);
+
+    /**
+     * Runs a block whose reads go to the cluster, and returns its value. Blocks. It can read the collections of {@linkplain #remote any share},
+     * and follow any {@link Ref}. All its reads are of one moment, which has every commit that was confirmed before the call.
+     * The block may run more than once, and must not catch {@link Error}.
+     *
+     * @throws IllegalStateException inside a transaction's body, whose commit would not be checked against these reads
+     */
+    <T extends @Nullable Object> T fetch(Function<ReadContext, T> block);
+
+    /** Does what {@link #fetch} does, without blocking. The block runs on the connection's executor. */
+    <T extends @Nullable Object> CompletableFuture<T> fetchAsync(Function<ReadContext, T> block);
+
     /** Asks the cluster for the names of the shares that start with the prefix, in order. Blocks. */
     List<String> list(String prefix);
 

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A typed reference to a key of a {@link SharedMap} in any share. It is a plain value, which records may hold. Two are
- * equal if they name the same key of the same map. Following one needs its share to be open, and nothing keeps its
+ * equal if they name the same key of the same map. A snapshot needs its share to be open, while a transaction and
+ * {@link Hawser#fetch} follow it into any share, as into a {@linkplain Hawser#remote remote} one. Nothing keeps its
  * target from being deleted. It means the very share that it was made in: once that has been deleted, following it throws
  * {@link ShareNotOpenException}, and never reaches a later share of the same name. Only the library implements it.
  */

@@ -83,6 +83,9 @@ public interface SharedMap<K, V> extends SharedCollection {
      */
     Map<K, V> scan(ReadContext context, @Nullable K from, @Nullable K to, int limit);
 
+    /** Does what {@link #scan} does, but returns the last entries of the range, from the highest key down. */
+    Map<K, V> scanBackwards(ReadContext context, @Nullable K from, @Nullable K to, int limit);
+
     /** Returns all keys, in order. */
     List<K> keys(ReadContext context);
 

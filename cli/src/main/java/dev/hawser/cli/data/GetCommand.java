@@ -1,6 +1,7 @@
 package dev.hawser.cli.data;
 
 import dev.hawser.Hawser;
+import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
 import dev.hawser.ShareInspector.Item;
 import dev.hawser.Snapshot;
@@ -37,6 +38,10 @@ public final class GetCommand extends PrintingCommand {
         try (Hawser hawser = cluster.connect()) {
             if (share == null) {
                 hawser.list("").forEach(out()::println);
+            } else if (key != null) {
+                ShareInspector inspector = hawser.remote(share).inspector();
+                String json = hawser.fetch(context -> objectIn(inspector, context));
+                out().println(json);
             } else {
                 ShareInspector inspector = hawser.open(share).inspector();
                 print(inspector, hawser.snapshot());
@@ -45,20 +50,27 @@ public final class GetCommand extends PrintingCommand {
         }
     }
 
-    private void print(ShareInspector inspector, Snapshot snapshot) {
-        List<String> collections = inspector.collections(snapshot);
+    private String objectIn(ShareInspector inspector, ReadContext context) {
+        Item item = inspector.item(context, Objects.requireNonNull(collection), Objects.requireNonNull(key));
+        if (item == null) {
+            collectionsIn(inspector, context);
+            throw new IllegalArgumentException(collection + " in " + share + " has no key '" + key + "'.");
+        }
+        return Objects.requireNonNull(item.json());
+    }
+
+    /** Throws if the one that was asked for is not among them. */
+    private List<String> collectionsIn(ShareInspector inspector, ReadContext context) {
+        List<String> collections = inspector.collections(context);
         if (collection != null && !collections.contains(collection)) {
             throw new IllegalArgumentException(
                     share + " has nothing in a collection '" + collection + "'. It has " + collections + ".");
         }
-        if (collection != null && key != null) {
-            Item item = inspector.item(snapshot, collection, key);
-            if (item == null) {
-                throw new IllegalArgumentException(collection + " in " + share + " has no key '" + key + "'.");
-            }
-            out().println(item.json());
-            return;
-        }
+        return collections;
+    }
+
+    private void print(ShareInspector inspector, Snapshot snapshot) {
+        List<String> collections = collectionsIn(inspector, snapshot);
         for (String shown : collection == null ? collections : List.of(collection)) {
             inspector.items(snapshot, shown).forEach(item -> out().println(toLine(item)));
         }

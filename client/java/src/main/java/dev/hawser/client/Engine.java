@@ -6,6 +6,7 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
+import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.shortcut.Shortcuts;
 import dev.hawser.client.threads.Completions;
 import dev.hawser.client.threads.GuardedLoop;
@@ -30,6 +31,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     final TransactionIds ids = new TransactionIds();
     final Bodies bodies;
     final Questions questions;
+    final Fetcher fetcher;
     final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
@@ -58,7 +61,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     private final Outages outages;
     private final Calls calls;
 
-    Engine(ClientSettings given, Loop sharedLoop, Dialer sharedDialer) {
+    Engine(ClientSettings given, Loop sharedLoop, Dialer sharedDialer, BooleanSupplier mayBlock) {
         loop = new GuardedLoop(sharedLoop, this::shutDown);
         Dialer dialer = loop.guard(sharedDialer);
         ClientSettings settings = given.withExecutor(loop.guard(given.executor()));
@@ -74,9 +77,10 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         openings = new Openings(loop, requests, views, intake::tellMainSession, connection::probeEarly);
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
-        calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, completions);
-        bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
+        fetcher = new Fetcher(questions::fetch, mayBlock);
+        calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, fetcher, completions);
+        bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
     }
 
     private void flush() {
@@ -214,6 +218,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(page.request(), page);
         } else if (message instanceof ToProcess.NotRetained lost) {
             requests.onReply(lost.request(), lost);
+        } else if (message instanceof ToProcess.Fetched fetched) {
+            requests.onReply(fetched.request(), fetched);
         } else if (message instanceof ToProcess.Located located) {
             requests.onReply(located.request(), located);
         } else if (message instanceof ToProcess.Ticket ticket) {

@@ -7,6 +7,7 @@ import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
+import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
@@ -21,6 +22,7 @@ import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.raw.InsideBody;
+import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
@@ -46,6 +48,7 @@ public final class HawserClient implements Hawser {
     private final Engine engine;
     private final Feeds feeds;
     private final Loop loop;
+    private final long deadlineMicros;
     private final BooleanSupplier mayBlock;
     private final List<OutcomeListener> outcomeListeners;
     private volatile boolean closing;
@@ -59,7 +62,8 @@ public final class HawserClient implements Hawser {
         this.loop = loop;
         this.outcomeListeners = outcomeListeners;
         this.mayBlock = mayBlock;
-        engine = new Engine(settings, loop, dialer);
+        deadlineMicros = ClientSettings.toMicros(settings.deadline());
+        engine = new Engine(settings, loop, dialer, mayBlock);
         feeds = new Feeds(loop, engine.questions::ask, this::await, engine.connection::cluster);
         engine.inbox.post(engine.connection::start);
     }
@@ -185,6 +189,31 @@ public final class HawserClient implements Hawser {
     /** Returns the means to do these three without blocking. Their futures complete on the loop. */
     public Feeds feeds() {
         return feeds;
+    }
+
+    @Override
+    public Share remote(String name) {
+        return await(() -> engine.fetcher.find(name));
+    }
+
+    @Override
+    public CompletableFuture<Share> remoteAsync(String name) {
+        return offLoop(engine.fetcher.find(name));
+    }
+
+    @Override
+    public <T extends @Nullable Object> T fetch(Function<ReadContext, T> block) {
+        return newFetch(block).run(answers -> await(() -> answers));
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<T> fetchAsync(Function<ReadContext, T> block) {
+        return newFetch(block).start(engine.completions::execute);
+    }
+
+    private <T extends @Nullable Object> FetchCall<T> newFetch(Function<ReadContext, T> block) {
+        long untilMicros = loop.nowMicros() + deadlineMicros;
+        return new FetchCall<>(engine.fetcher, block, () -> loop.nowMicros() >= untilMicros);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.values.Values;
@@ -123,6 +124,23 @@ final class Questions {
                 .thenApply(reply -> List.copyOf(reply.names()));
     }
 
+    CompletableFuture<ToProcess.Fetched> fetch(
+            String share, long generation, long time, boolean latest, Selection selection) {
+        return ifSendable(
+                List.of(share),
+                () -> ask(
+                        number -> new ToGateway.Fetch(number, share, generation, time, latest, selection),
+                        ToProcess.Fetched.class,
+                        problem -> toException(problem, share),
+                        () -> true));
+    }
+
+    private static HawserException toException(Problem problem, String share) {
+        return problem.code() == Problem.Code.NO_SUCH_SHARE
+                ? new NoSuchShareException(share)
+                : Problems.toException(problem);
+    }
+
     CompletableFuture<ShareLocation> locate(String name) {
         return find(name).thenApply(found -> new ShareLocation(found.share(), found.group(), found.leader()));
     }
@@ -214,9 +232,7 @@ final class Questions {
                 () -> ask(
                         number -> new ToGateway.Locate(number, name),
                         ToProcess.Located.class,
-                        problem -> problem.code() == Problem.Code.NO_SUCH_SHARE
-                                ? new NoSuchShareException(name)
-                                : Problems.toException(problem),
+                        problem -> toException(problem, name),
                         () -> true));
     }
 

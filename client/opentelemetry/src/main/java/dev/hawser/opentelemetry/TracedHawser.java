@@ -5,6 +5,7 @@ import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
+import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
@@ -127,6 +128,26 @@ final class TracedHawser implements Hawser {
     @Override
     public boolean removeConsumer(String name) {
         return hawser.removeConsumer(name);
+    }
+
+    @Override
+    public Share remote(String name) {
+        return hawser.remote(name);
+    }
+
+    @Override
+    public CompletableFuture<Share> remoteAsync(String name) {
+        return hawser.remoteAsync(name);
+    }
+
+    @Override
+    public <T extends @Nullable Object> T fetch(Function<ReadContext, T> block) {
+        return hawser.fetch(block);
+    }
+
+    @Override
+    public <T extends @Nullable Object> CompletableFuture<T> fetchAsync(Function<ReadContext, T> block) {
+        return hawser.fetchAsync(block);
     }
 
     @Override

@@ -4,13 +4,14 @@ import dev.hawser.ChangeSet;
 import dev.hawser.InDoubtException;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
-import dev.hawser.client.copy.Pages;
+import dev.hawser.ShareInspector.Item;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.values.CollectionKey;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,20 +40,16 @@ public final class JsonInspector implements ShareInspector {
     @Override
     public List<String> collections(ReadContext context) {
         ShareReader reader = Raw.reader(context, share);
-        // A plain snapshot has no reads to record, and should list its collections even while some object is in doubt.
-        if (reader instanceof ShareWriter) {
-            reader.dependOn(KeyRange.ORDINARY);
-        }
-        Pages objects = reader.pages();
+
         Set<String> names = new LinkedHashSet<>();
-        Key key = objects.firstIn(KeyRange.ORDINARY);
+        Key key = firstIn(reader, KeyRange.ORDINARY);
         while (key != null) {
             CollectionKey collection = CollectionKey.owning(key);
             if (collection != null) {
                 names.add(collection.name());
             }
             Key next = collection == null ? key.successor() : collection.range().to();
-            key = objects.firstIn(new KeyRange(next, Key.RESERVED));
+            key = firstIn(reader, new KeyRange(next, Key.RESERVED));
         }
         return List.copyOf(names);
     }
@@ -120,6 +118,15 @@ public final class JsonInspector implements ShareInspector {
     private static Item orderOf(ShareReader reader, CollectionKey list) {
         String order = idsOf(reader, list).stream().map(Json::quote).collect(Collectors.joining(",", "[", "]"));
         return new Item(list.name(), "", order);
+    }
+
+    /** A plain snapshot has no reads to record, and should list its collections even while some object is in doubt. */
+    private static @Nullable Key firstIn(ShareReader reader, KeyRange range) {
+        if (!(reader instanceof ShareWriter)) {
+            return reader.pages().firstIn(range);
+        }
+        List<Map.Entry<Key, byte[]>> first = reader.select(new Selection(range, 1, false));
+        return first.isEmpty() ? null : first.get(0).getKey();
     }
 
     private static List<String> idsOf(ShareReader reader, CollectionKey list) {

@@ -6,6 +6,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.ReadOnly;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     @Override
     public Map.@Nullable Entry<K, V> findAny(ReadContext context, A attribute) {
         ShareReader reader = map.reader(context);
+        reader.load(Selection.of(map.keys.range()));
         List<Key> found = lookUp(reader.pages(), attribute, 1);
         if (found.isEmpty()) {
             reader.dependOn(map.keys.range());

@@ -16,6 +16,7 @@ import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.ReadOnly;
@@ -95,6 +96,15 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Map<K, V> scan(ReadContext context, @Nullable K from, @Nullable K to, int limit) {
+        return scan(context, from, to, limit, false);
+    }
+
+    @Override
+    public Map<K, V> scanBackwards(ReadContext context, @Nullable K from, @Nullable K to, int limit) {
+        return scan(context, from, to, limit, true);
+    }
+
+    private Map<K, V> scan(ReadContext context, @Nullable K from, @Nullable K to, int limit, boolean backwards) {
         if (limit < 0) {
             throw new IllegalArgumentException("A scan's limit cannot be negative, as " + limit + " is.");
         }
@@ -103,10 +113,9 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         Key end = to == null ? keys.range().to() : store(to);
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
-            reader.scan(new KeyRange(start, end), (key, object) -> {
-                entries.put(keyAt(key), mapper.read(reader, key, object));
-                return entries.size() < limit;
-            });
+            for (var entry : reader.select(new Selection(new KeyRange(start, end), limit, backwards))) {
+                entries.put(keyAt(entry.getKey()), mapper.read(reader, entry.getKey(), entry.getValue()));
+            }
         }
         return ReadOnly.map(entries);
     }

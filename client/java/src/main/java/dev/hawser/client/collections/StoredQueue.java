@@ -7,10 +7,10 @@ import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +67,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
     }
 
     private Map.@Nullable Entry<Key, byte[]> head(ReadContext context) {
-        List<Map.Entry<Key, byte[]>> first = new ArrayList<>(1);
-        reader(context).scan(keys.range(), (key, object) -> {
-            first.add(Map.entry(key, object));
-            return false;
-        });
+        List<Map.Entry<Key, byte[]>> first = reader(context).select(new Selection(keys.range(), 1, false));
         return first.isEmpty() ? null : first.get(0);
     }
 }

@@ -1,6 +1,7 @@
 package dev.hawser.client.copy;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
@@ -76,7 +77,12 @@ public final class Pages {
     public Pages with(List<Change> changes) {
         var encoded = new ByteWriter();
         changes.forEach(change -> change.write(encoded));
-        return with(new SortedChanges(encoded.toSlice()));
+        return with(encoded.toSlice());
+    }
+
+    /** Does the same for encoded changes. */
+    public Pages with(Slice changes) {
+        return with(new SortedChanges(changes));
     }
 
     Pages with(SortedChanges changes) {

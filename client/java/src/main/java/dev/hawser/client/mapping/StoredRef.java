@@ -30,7 +30,7 @@ public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) i
 
     @Override
     public @Nullable T get(ReadContext context) {
-        return ObjectMapper.of(type).get(Raw.reader(context, target), storedKey);
+        return ObjectMapper.of(type).get(Raw.reader(context, target.asRemote()), storedKey);
     }
 
     @Override
@@ -44,12 +44,12 @@ public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) i
 
     @Override
     public void set(Transaction tx, T value) {
-        ObjectMapper.of(type).put(Raw.writer(tx, target), storedKey, value);
+        ObjectMapper.of(type).put(Raw.writer(tx, target.asRemote()), storedKey, value);
     }
 
     @Override
     public void delete(Transaction tx) {
-        ObjectMapper.of(type).delete(Raw.writer(tx, target), storedKey);
+        ObjectMapper.of(type).delete(Raw.writer(tx, target.asRemote()), storedKey);
     }
 
     @Override

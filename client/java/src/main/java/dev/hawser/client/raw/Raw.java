@@ -31,7 +31,10 @@ public final class Raw {
 
     public static ShareReader reader(ReadContext context, ShareIdentity share) {
         try {
-            ShareReader reader = reader(context, share.name());
+            ShareReader reader =
+                    context instanceof Fetching fetching && (share.isRemote() || !(context instanceof RawTransaction))
+                            ? fetching.remote(share)
+                            : reader(context, share.name());
             share.require(reader.base());
             return reader;
         } catch (ShareNotOpenException absent) {

@@ -3,7 +3,7 @@ package dev.hawser.client.raw;
 import dev.hawser.Transaction;
 
 /** What every {@link Transaction} is on the inside. */
-public interface RawTransaction extends Transaction {
+public interface RawTransaction extends Transaction, Fetching {
     /**
      * Returns this run's work on the named share, the same object each time.
      *

@@ -4,6 +4,7 @@ import dev.hawser.client.copy.Contents;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.lookup.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,23 @@ final class ReadSet {
             }
         }
         return null;
+    }
+
+    /** Returns what is left of a selection's range beyond the range of this set in which it starts, or null if nothing is. */
+    @Nullable
+    KeyRange restOf(Selection selection) {
+        KeyRange range = selection.range();
+        if (rangesByStart == null) {
+            return range;
+        }
+        var near =
+                selection.backwards() ? rangesByStart.lowerEntry(range.to()) : rangesByStart.floorEntry(range.from());
+        if (near == null) {
+            return range;
+        }
+        KeyRange held = near.getValue();
+        boolean holdsStart = selection.backwards() ? held.to().compareTo(range.to()) >= 0 : held.contains(range.from());
+        return holdsStart ? selection.after(held) : range;
     }
 
     private boolean inRange(Key key) {

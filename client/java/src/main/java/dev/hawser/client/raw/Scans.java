@@ -5,6 +5,11 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.lookup.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -26,5 +31,25 @@ final class Scans {
         } finally {
             seen.accept(visited);
         }
+    }
+
+    static List<Map.Entry<Key, byte[]>> select(Pages objects, Selection selection) {
+        List<Map.Entry<Key, byte[]>> entries = new ArrayList<>();
+        if (!selection.backwards()) {
+            for (PageCursor cursor = objects.scan(selection.range());
+                    entries.size() < selection.limit() && cursor.next(); ) {
+                entries.add(Map.entry(cursor.key(), cursor.value()));
+            }
+            return entries;
+        }
+        for (KeyRange rest = selection.range(); rest != null && entries.size() < selection.limit(); ) {
+            Key last = objects.lastIn(rest);
+            if (last == null) {
+                break;
+            }
+            entries.add(Map.entry(last, Objects.requireNonNull(objects.get(last))));
+            rest = selection.after(selection.through(last));
+        }
+        return entries;
     }
 }

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
 public final class ShareIdentity {
     private final String name;
     private final long generation;
+    private final boolean isRemote;
     private volatile boolean deleted;
 
     public ShareIdentity(String name, long generation) {
+        this(name, generation, false);
+    }
+
+    private ShareIdentity(String name, long generation, boolean isRemote) {
+        this.isRemote = isRemote;
         this.name = name;
         this.generation = generation;
     }
@@ -25,6 +31,15 @@ public final class ShareIdentity {
     /** Returns a number that is higher for each later share of the name. */
     public long generation() {
         return generation;
+    }
+
+    /** Returns the same share, which a transaction then fetches from if it is not open. */
+    public ShareIdentity asRemote() {
+        return isRemote || deleted ? this : new ShareIdentity(name, generation, true);
+    }
+
+    boolean isRemote() {
+        return isRemote;
     }
 
     public boolean isDeleted() {

@@ -5,10 +5,13 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one run of a transaction reads, guards and writes in one share. Reads see its own writes. For one thread. */
 public final class ShareWriter implements ShareReader {
-    private final ShareCopy base;
+    private ShareCopy base;
     private final Consumer<Key> onDoubt;
     private final RunScope run;
     private final ReadSet reads;
@@ -43,6 +46,14 @@ public final class ShareWriter implements ShareReader {
     private OtherForms otherForms = OtherForms.NONE;
     private boolean hasFalseGuard;
 
+    /** What it has of a share that is not open, and how it gets more. */
+    private @Nullable Remote remote;
+
+    /** Whether it has taken an object for absent that it had not fetched. A write that has looked in vain may have lost some fields. */
+    private boolean hasGuessed;
+
+    private record Remote(PartialCopy copy, PartialCopy.Source source) {}
+
     /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
     private final @Nullable Found[] lately = new Found[4];
 
@@ -61,6 +72,12 @@ public final class ShareWriter implements ShareReader {
         this(base, onDoubt, run, new ReadSet());
     }
 
+    /** Starts on a share that is not open. A fetch waits for doubts to end, so it meets none. */
+    public ShareWriter(PartialCopy copy, PartialCopy.Source source, RunScope run) {
+        this(copy.copy(), key -> {}, run);
+        remote = new Remote(copy, source);
+    }
+
     private ShareWriter(ShareCopy base, Consumer<Key> onDoubt, RunScope run, ReadSet reads) {
         this.run = run;
         this.reads = reads;
@@ -76,11 +93,52 @@ public final class ShareWriter implements ShareReader {
 
     @Override
     public void scan(KeyRange range, BiPredicate<Key, byte[]> visitor) {
+        load(Selection.of(range));
         Scans.visit(pages(), range, visitor, this::dependOn);
     }
 
     @Override
+    public void load(Selection selection) {
+        if (remote == null) {
+            return;
+        }
+        for (int i = 0; writesUnnamedKeys && i < writes.size(); i++) {
+            // The preview of a place looks at the whole order.
+            if (writes.get(i) instanceof Write.Place || writes.get(i) instanceof Write.Unplace) {
+                KeyRange order = new ListOrder(writes.get(i).key()).keys();
+                if (order.overlaps(selection.range())) {
+                    fetch(remote, Selection.of(order));
+                }
+            }
+        }
+        fetch(remote, selection);
+    }
+
+    private void fetch(Remote from, Selection selection) {
+        Selection rest = selection;
+        for (KeyRange missing = from.copy.missingOf(rest); missing != null; missing = from.copy.missingOf(rest)) {
+            int limit = rest.limit();
+            if (limit < Integer.MAX_VALUE && !missing.equals(rest.range())) {
+                for (Map.Entry<Key, byte[]> entry : Scans.select(pages(), rest)) {
+                    limit -= missing.contains(entry.getKey()) ? 0 : 1;
+                }
+            }
+            if (limit == 0) {
+                return;
+            }
+            rest = new Selection(missing, limit, rest.backwards());
+            from.source.fetch(rest, !hasGuessed);
+            base = from.copy.copy();
+            preview = preview == null ? null : new Preview(base.contents()).after(writes);
+            Arrays.fill(lately, null);
+        }
+    }
+
+    @Override
     public void dependOn(Span span) {
+        if (remote != null) {
+            load(Selection.of(span));
+        }
         reads.add(span);
         Key doubtful = base.firstInDoubt(span);
         if (doubtful != null) {
@@ -96,6 +154,11 @@ public final class ShareWriter implements ShareReader {
     /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
     public byte @Nullable [] peek(Key key) {
         return writesUnnamedKeys || hasWritten(key) ? previewed().get(key) : inBase(key);
+    }
+
+    /** Counts a span as read whose objects have changed since the snapshot, so that a turn will claim it. */
+    public void loseOn(Span span) {
+        reads.add(span);
     }
 
     public RunScope run() {
@@ -231,7 +294,13 @@ public final class ShareWriter implements ShareReader {
         return new Part(share, reads.spans(), guards, kept);
     }
 
-    private byte @Nullable [] inBase(Key key) {
+    /** Does what {@link #peek} does, but leaves out this run's writes. */
+    public byte @Nullable [] inBase(Key key) {
+        if (remote != null && remote.source.wantsLookAt(key)) {
+            load(Selection.of(key));
+        } else if (remote != null) {
+            hasGuessed |= remote.copy.missingOf(Selection.of(key)) != null;
+        }
         for (Found found : lately) {
             if (found != null && found.key.hashCode() == key.hashCode() && found.key.equals(key)) {
                 return found.object;

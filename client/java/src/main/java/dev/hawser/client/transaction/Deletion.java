@@ -85,7 +85,7 @@ final class Deletion {
     boolean hasNotice() {
         ShareKey target = call.diagnosis.contested();
         return target != null
-                ? target.share.isClosed()
+                ? target.share.isClosed() || target.share.isRemote()
                 : call.submission().shares.stream().anyMatch(ShareHandle::isClosed);
     }
 

@@ -240,6 +240,10 @@ final class Diagnosis {
             return refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
         } else if (stage == Stage.QUEUED && call.timing.hasWaitedForSession() && !calls.admission.viewStandsStill()) {
             return refused(RefusalReason.UNAVAILABLE, "It waited for a gateway, and then had no time for an answer.");
+        } else if (stage == Stage.FETCHING && obstacle == null) {
+            return refused(
+                    RefusalReason.UNAVAILABLE,
+                    "It was still fetching from a share that is not open. Its group may be down, or a commit in doubt. Or the body reads too much, or other keys in each run.");
         } else if (stage == Stage.AWAITING_TOKEN) {
             return refused(
                     RefusalReason.STALE_VIEW,

@@ -4,18 +4,26 @@ import dev.hawser.ReadContext;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
 import dev.hawser.client.raw.OtherForms;
+import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.RunScope;
+import dev.hawser.client.raw.RunStopped;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.remote.Extracts;
+import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +34,11 @@ final class Draft implements RawTransaction {
         NEWER_SHARE,
         SHARE_UNAVAILABLE,
         IN_DOUBT,
-        AWAITS_CHANGE
+        AWAITS_CHANGE,
+        /** It goes on with the same snapshot once a fetch has been answered. */
+        AWAITS_FETCH,
+        /** What it would fetch has been overwritten since its snapshot. */
+        LOST
     }
 
     private final TransactionId id;
@@ -36,6 +48,7 @@ final class Draft implements RawTransaction {
     private final OtherForms otherForms;
     private final Consumer<String> onNewerShare;
     private final int closingsBefore;
+    private final Remotes remotes;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
     private final RunScope scope = new RunScope();
     private final Thread owner = Thread.currentThread();
@@ -60,13 +73,20 @@ final class Draft implements RawTransaction {
     private volatile @Nullable IllegalStateException useByAnotherThread;
 
     /** Takes whom to tell of a share that is newer than the snapshot, before the body is unwound. */
-    Draft(TransactionId id, int run, Views views, OtherForms otherForms, Consumer<String> onNewerShare) {
+    Draft(
+            TransactionId id,
+            int run,
+            Views views,
+            OtherForms otherForms,
+            Remotes remotes,
+            Consumer<String> onNewerShare) {
+        this.remotes = remotes;
         this.otherForms = otherForms;
         this.onNewerShare = onNewerShare;
         this.id = id;
         this.run = run;
         this.closingsBefore = views.closings();
-        this.snapshot = views.latest();
+        this.snapshot = remotes.beginRun(views.latest());
         this.currentIn = snapshot;
         this.currentAt = snapshot.time();
         this.views = views;
@@ -109,6 +129,12 @@ final class Draft implements RawTransaction {
     @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
     public <T extends @Nullable Object> T awaitChange() {
         requireRunning();
+        for (Touch touch : touches.values()) {
+            if (touch.share.isRemote() && !touch.writer.toPart(0).reads().isEmpty()) {
+                throw new IllegalStateException("Share '" + touch.share
+                        + "' is not open, so this process hears of no change to it. Open it to wait for one.");
+            }
+        }
         throw stop(Stop.AWAITS_CHANGE);
     }
 
@@ -122,6 +148,24 @@ final class Draft implements RawTransaction {
             touches.put(share, touch);
         }
         return touch.writer;
+    }
+
+    @Override
+    public ShareWriter remote(ShareIdentity share) {
+        requireRunning();
+        String name = share.name();
+        boolean isOpen = snapshot.holds(name) && !snapshot.handle(name).isClosed();
+        if (!isOpen && !touches.containsKey(name) && !snapshot.isUnavailable(name)) {
+            var source = new Source(share);
+            ShareHandle handle;
+            while ((handle = remotes.extracts().handleOf(share)) == null) {
+                source.fetch(Fetcher.NOTHING, true);
+            }
+            var writer = new ShareWriter(remotes.extracts().copyOf(share), source, scope);
+            writer.expect(otherForms);
+            touches.put(name, new Touch(handle, writer));
+        }
+        return writer(name);
     }
 
     void end() {
@@ -151,6 +195,11 @@ final class Draft implements RawTransaction {
     @Nullable
     ShareKey lostOn() {
         return lostOn;
+    }
+
+    /** Returns what a run that awaits a fetch must wait for. */
+    CompletableFuture<Void> suspend() {
+        return remotes.suspend(snapshot);
     }
 
     RunScope scope() {
@@ -255,6 +304,33 @@ final class Draft implements RawTransaction {
         }
     }
 
+    private final class Source implements PartialCopy.Source {
+        private final ShareIdentity share;
+
+        Source(ShareIdentity share) {
+            this.share = share;
+        }
+
+        @Override
+        public void fetch(Selection selection, boolean mayGoOn) {
+            if (stop != null || remotes.extracts().fetch(share, selection, mayGoOn) == Extracts.Result.AWAITED) {
+                throw stop(Stop.AWAITS_FETCH);
+            }
+            KeyRange stale = remotes.extracts().staleRangeIn(share);
+            if (stale != null) {
+                Touch touch = Objects.requireNonNull(touches.get(share.name()));
+                touch.writer.loseOn(stale.to().equals(stale.from().successor()) ? stale.from() : stale);
+                lostOn = new ShareKey(touch.share, stale.from());
+                throw stop(Stop.LOST);
+            }
+        }
+
+        @Override
+        public boolean wantsLookAt(Key key) {
+            return remotes.hasLostOn(key);
+        }
+    }
+
     /** The run's work on one share. */
     static final class Touch {
         final ShareHandle share;
@@ -265,15 +341,6 @@ final class Draft implements RawTransaction {
             this.share = share;
             this.writer = writer;
             unchangedIn = writer.base();
-        }
-    }
-
-    /** Unwinds a body. It is an error so that ordinary handlers of exceptions let it pass. */
-    private static final class RunStopped extends Error {
-        private static final long serialVersionUID = 1;
-
-        RunStopped() {
-            super("The library has ended this run of the transaction. A body must not catch this.", null, false, false);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How one run of a body ended. */
@@ -16,6 +17,9 @@ sealed interface Run {
 
     /** It has to wait for something that it read: to change, or to come out of doubt. */
     record Stopped(Draft draft) implements Run {}
+
+    /** It needs objects of a share that is not open, and those have been asked for. */
+    record AwaitsFetch(CompletableFuture<Void> answered) implements Run {}
 
     /** It needs a share that is unavailable. */
     record Lacks(String share) implements Run {}

@@ -19,6 +19,8 @@ enum Stage {
     AWAITING_TURN,
     /** The frames that came with its turn to be published. Until then a rerun would only lose again. */
     HELD_BACK,
+    /** Objects of a share that is not open. */
+    FETCHING,
     AWAITING_CHANGE,
     IN_DOUBT,
     /** A share that was unavailable when its process was paused, and may be back by now. */

@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import dev.hawser.Share;
 import dev.hawser.client.raw.ShareIdentity;
 
 /**
@@ -11,6 +12,7 @@ public final class ShareHandle {
     private final ShareIdentity identity;
     private volatile boolean closed;
     private volatile int movedTo;
+    private boolean isRemote;
 
     /** How many {@link CountedShare}s are open. Guarded by the lock of {@link Views}. */
     long users;
@@ -18,6 +20,23 @@ public final class ShareHandle {
     ShareHandle(int id, ShareIdentity identity) {
         this.id = id;
         this.identity = identity;
+    }
+
+    /** Returns what stands for a share in transactions while it is not open. It is never closed. */
+    public static ShareHandle remote(int id, ShareIdentity identity, int movedTo) {
+        var handle = new ShareHandle(id, identity);
+        handle.isRemote = true;
+        handle.movedTo = movedTo;
+        return handle;
+    }
+
+    public boolean isRemote() {
+        return isRemote;
+    }
+
+    /** Returns it as an application sees it, without a hold. */
+    public Share asShare() {
+        return new CountedShare(identity, () -> {});
     }
 
     public int id() {
@@ -45,7 +64,7 @@ public final class ShareHandle {
         return movedTo;
     }
 
-    void markMovedTo(int group) {
+    public void markMovedTo(int group) {
         movedTo = group;
     }
 

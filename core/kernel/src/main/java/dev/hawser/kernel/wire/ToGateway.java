@@ -8,6 +8,7 @@ import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.List;
@@ -215,6 +216,24 @@ public sealed interface ToGateway extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(84).writeVarint(request).writeString(consumer).writeVarint(serial);
+        }
+    }
+
+    /**
+     * Asks for some objects of a share that need not be open. The answer is {@code Fetched}.
+     *
+     * @param generation that of the share which is meant, or {@link #ANY_GENERATION}
+     * @param time the answer holds at this time, unless its objects have been written since
+     * @param latest whether the answer must also hold every commit that was confirmed before
+     */
+    record Fetch(int request, String share, long generation, long time, boolean latest, Selection selection)
+            implements ToGateway {
+        public static final long ANY_GENERATION = -1;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(90).writeVarint(request).writeString(share).writeVarint(generation + 1);
+            selection.write(out.writeVarint(time).writeBoolean(latest));
         }
     }
 
@@ -543,6 +562,14 @@ public sealed interface ToGateway extends Message {
             case 80 -> new OpenFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean());
             case 81 -> new ReadFeed(in.readInt(), in.readString(), HistoryPosition.read(in), in.readInt());
             case 82 -> new KeepPosition(in.readInt(), in.readString(), in.readVarint(), HistoryPosition.read(in));
+            case 90 ->
+                new Fetch(
+                        in.readInt(),
+                        in.readString(),
+                        in.readVarint() - 1,
+                        in.readVarint(),
+                        in.readBoolean(),
+                        Selection.read(in));
             case 83 -> new ListConsumers(in.readInt());
             case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);

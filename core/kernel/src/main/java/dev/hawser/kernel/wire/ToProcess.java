@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Collections;
 import java.util.List;
@@ -425,6 +426,19 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * Answers {@code Fetch}.
+     *
+     * @param movedTo the group that attempts should name for the share, as in {@code Submit}
+     */
+    record Fetched(int request, int share, long generation, int movedTo, Extract extract) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(90).writeVarint(request).writeVarint(share).writeVarint(generation);
+            extract.write(out.writeVarint(movedTo));
+        }
+    }
+
     record FeedPage(int request, HistoryPage page) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
@@ -485,6 +499,7 @@ public sealed interface ToProcess extends Message {
             case 32 -> new Done(in.readInt());
             case 80 -> new Consumers(in.readInt(), in.readLong(), in.readVarint(), in.readList(ConsumerEntry::read));
             case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
+            case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));

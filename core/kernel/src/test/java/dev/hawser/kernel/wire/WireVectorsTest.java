@@ -18,6 +18,8 @@ import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
@@ -107,6 +109,10 @@ class WireVectorsTest {
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
         messages.put("reopen", new ToGateway.Reopen(7, List.of(2), List.of(300L)));
         messages.put("locate", new ToGateway.Locate(8, "a"));
+        messages.put(
+                "fetch",
+                new ToGateway.Fetch(
+                        8, "a", 2, 300, true, new Selection(new KeyRange(Key.of("a"), Key.of("b")), 5, true)));
         messages.put("keep", new ToGateway.Keep(8, List.of("a")));
         messages.put("delete", new ToGateway.Delete(9, 300));
         messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
@@ -196,6 +202,12 @@ class WireVectorsTest {
         messages.put("failed", new ToProcess.Failed(1, PROBLEM));
         messages.put("opened", new ToProcess.Opened(1, List.of(7, 300), List.of(0L, 200L)));
         messages.put("located", new ToProcess.Located(8, 300, 2, 5));
+        messages.put(
+                "fetched",
+                new ToProcess.Fetched(
+                        8, 7, 2, 3, new Extract(4, 300, new KeyRange(Key.of("a"), Key.of("b")), Slice.of(new byte[] {
+                            1, 1, 97, 0
+                        }))));
         messages.put("done", new ToProcess.Done(9));
         messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));

@@ -4,9 +4,12 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import java.util.List;
@@ -90,6 +93,23 @@ public sealed interface ToHistory extends Message {
         }
     }
 
+    /** Answers {@code ToGroup.AskExtract}, with the place in the log and the version of the set of stores that it rests on. */
+    record Extracted(long request, Bookmark bookmark, int storeSet, Extract extract) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            bookmark.write(out.writeByte(90).writeLong(request));
+            extract.write(out.writeVarint(storeSet));
+        }
+    }
+
+    /** Says that a group cannot answer for a share: it has moved or been deleted, or a commit on what is asked for is in doubt. */
+    record Unreadable(long request, Denial.Reason reason) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(91).writeLong(request).writeEnum(reason);
+        }
+    }
+
     long request();
 
     static ToHistory read(ByteReader in) {
@@ -106,6 +126,8 @@ public sealed interface ToHistory extends Message {
             case 2 -> new Page(in.readLong(), in.readInt(), in.readVarint(), HistoryPage.read(in));
             case 3 -> new Lacking(in.readLong(), in.readVarint());
             case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
+            case 90 -> new Extracted(in.readLong(), Bookmark.read(in), in.readInt(), Extract.read(in));
+            case 91 -> new Unreadable(in.readLong(), in.readEnum(Denial.Reason.values()));
             case 5 -> new Blocks(in.readLong(), in.readSlice());
             case 6 -> new Consumers(in.readLong(), in.readVarint(), in.readVarint(), in.readList(ConsumerEntry::read));
             default -> throw new MalformedException("unknown kind of message about the history: " + kind);

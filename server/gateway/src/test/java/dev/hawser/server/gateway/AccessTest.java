@@ -2,8 +2,12 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -21,6 +25,7 @@ import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +211,27 @@ class AccessTest {
         assertThat(clerk.isClosed()).isFalse();
         scene.runMillis(200);
         assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);
+    }
+
+    @Test
+    void aShareThatMayNotBeReadCanBeNeitherFetchedNorWritten() {
+        clerk.say(new ToGateway.Fetch(7, "gate", ToGateway.Fetch.ANY_GENERATION, 0, true, Selection.of(Key.of("k"))));
+        assertThat(clerk.takeOne(ToProcess.Failed.class).problem().code()).isEqualTo(Code.FORBIDDEN);
+
+        clerk.say(new Submit(scene.attempt(scene.newId(CLERK), scene.gate)));
+        assertThat(refusal()).isEqualTo(Code.NO_SUCH_SHARE);
+    }
+
+    @Test
+    void theObjectBehindADeniedGuardGoesOnlyToASessionThatMayStillReadIt() {
+        var denial = new Denial(Denial.Reason.GUARD_FAILED, scene.yard.id(), Key.of("k"), new Found(new byte[0]));
+        Attempt attempt = scene.attempt(scene.newId(CLERK), scene.yard);
+        clerk.say(new Submit(attempt));
+        clerk.say(new ToGateway.Close(scene.yard.id()), new Renew(token(CLERK, READ_BERTH)));
+
+        scene.first.vote(attempt, new Vote.No(denial));
+
+        assertThat(clerk.takeOne(ToProcess.Denied.class).denial().found()).isNull();
     }
 
     @Test

@@ -64,15 +64,10 @@ class CommitsTest {
     }
 
     @Test
-    void theObjectBehindADeniedGuardGoesOnlyToASessionThatHoldsItsShare() {
+    void theObjectBehindADeniedGuardGoesToItsSender() {
         var denial = new Denial(Denial.Reason.GUARD_FAILED, yard.id(), Key.of("k"), new Found(new byte[0]));
         scene.first.vote(scene.submit(process, yard), new Vote.No(denial));
         assertThat(process.takeOne(Denied.class).denial()).isEqualTo(denial);
-
-        Attempt attempt = scene.submit(process, yard);
-        process.say(new ToGateway.Close(yard.id()));
-        scene.first.vote(attempt, new Vote.No(denial));
-        assertThat(process.takeOne(Denied.class).denial()).isEqualTo(denial.with(null));
     }
 
     @Test
@@ -306,10 +301,10 @@ class CommitsTest {
     }
 
     @Test
-    void aShareThatIsNotOpenCannotBeWritten() {
+    void aShareThatIsNotOpenCanBeWritten() {
         process.say(new ToGateway.Close(berth.id()));
-        scene.submit(process, berth);
-        assertThat(process.takeOne(Refused.class).problem().code()).isEqualTo(Code.INVALID);
+        scene.second.vote(scene.submit(process, berth), new Vote.Committed(Scene.START + 5));
+        assertThat(process.takeOne(Committed.class).time()).isEqualTo(Scene.START + 5);
     }
 
     @Test

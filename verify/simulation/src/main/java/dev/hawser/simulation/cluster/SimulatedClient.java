@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,6 +37,7 @@ public final class SimulatedClient {
     private final List<String> gateways;
     private final HawserClient hawser;
     private final Map<String, Share> handles = new HashMap<>();
+    private final Map<String, Share> remotes = new TreeMap<>();
     private final Set<String> open = new TreeSet<>();
 
     /** Bodies wait for up to {@code bodyLagMicros} on a loop of their own, or with 0, run on the connection's. */
@@ -88,6 +90,16 @@ public final class SimulatedClient {
             open.addAll(names);
             return shares;
         });
+    }
+
+    /** Finds a share without opening it. */
+    public CompletableFuture<Share> findRemote(String name) {
+        return hawser.remoteAsync(name).thenApply(share -> remotes.merge(name, share, (earlier, later) -> later));
+    }
+
+    /** Returns the shares that have been found so, by name. */
+    public Map<String, Share> remotes() {
+        return remotes;
     }
 
     /** Opens the shares in a session that does without the library and its rules for ids. */

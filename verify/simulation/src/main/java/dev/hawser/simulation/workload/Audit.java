@@ -14,6 +14,7 @@ import dev.hawser.checker.history.Event;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.checker.history.Read;
+import dev.hawser.client.raw.Fetching;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
@@ -25,7 +26,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Everything that is done through it is recorded for both oracles. */
@@ -107,6 +110,39 @@ public final class Audit {
             }
         });
         return opened;
+    }
+
+    /** Reads remote shares outside a transaction. That is judged like the first snapshot of a new process. */
+    public CompletableFuture<?> fetch(SimulatedClient client, List<ListId> of, List<Subject<?>> subjects) {
+        record Seen(long time, List<Read> reads, List<String> contents) {}
+        long askedNanos = nowNanos();
+        String name = client.name() + "/fetch" + askedNanos;
+        Function<String, Share> shares =
+                share -> Objects.requireNonNull(client.remotes().get(share));
+        CompletableFuture<Seen> fetched = client.hawser().fetchAsync(context -> {
+            List<Read> reads = of.stream()
+                    .map(list -> Read.of(list, Lists.read(context, shares.apply(list.share()), list)))
+                    .toList();
+            List<String> contents = subjects.stream()
+                    .map(subject ->
+                            subject.read(context, shares.apply(subject.share())).toString())
+                    .toList();
+            return new Seen(((Fetching) context).snapshotTime(), reads, contents);
+        });
+        client.when(fetched, (seen, failure) -> {
+            note(() -> name + " ends: " + (seen == null ? failure : "at " + seen.time()));
+            if (seen != null) {
+                long atNanos = nowNanos();
+                record(new Event.Viewed(name, askedNanos, atNanos, seen.time(), atNanos - askedNanos, seen.reads()));
+                for (int i = 0; i < subjects.size(); i++) {
+                    model.viewed(
+                            name, subjects.get(i), seen.time(), seen.contents().get(i));
+                }
+            } else if (!(failure instanceof UnavailableException)) {
+                throw new Violation(name + " failed: " + failure);
+            }
+        });
+        return fetched;
     }
 
     /** Returns the transactions so far, oldest first. */

@@ -168,10 +168,10 @@ public final class Job {
         var attempt = new Model.Attempt(id(), tx.snapshotTime(), new ArrayList<>());
         try {
             for (ListId list : plan.reads()) {
-                reads.add(Read.of(list, Lists.read(tx, client.share(list.share()), list)));
+                reads.add(Read.of(list, Lists.read(tx, share(list.share()), list)));
             }
             for (ListId list : plan.appends()) {
-                Share share = client.share(list.share());
+                Share share = share(list.share());
                 List<Long> values = new ArrayList<>(Lists.read(tx, share, list));
                 reads.add(Read.of(list, values));
                 long value = audit.uniqueValue();
@@ -181,8 +181,7 @@ public final class Job {
             }
             for (Operation<?> operation : plan.operations()) {
                 attempt.steps()
-                        .add(Step.take(
-                                operation, tx, client.share(operation.subject().share())));
+                        .add(Step.take(operation, tx, share(operation.subject().share())));
             }
         } finally {
             audit.note(() -> "%s reads at %d, appends %s and does %s"
@@ -197,6 +196,10 @@ public final class Job {
         }
     }
 
+    private Share share(String name) {
+        return plan.isRemote() ? Objects.requireNonNull(client.remotes().get(name)) : client.share(name);
+    }
+
     private void durable(long commitTime) {
         audit.record(
                 new Event.Ended(client.name(), audit.nowNanos(), id().toString(), Fate.COMMITTED, commitTime, false));
@@ -205,7 +208,8 @@ public final class Job {
 
     private void end(@Nullable Outcome<?> heard, @Nullable Throwable failure) {
         audit.note(() -> this + " ends: " + (failure == null ? heard : failure));
-        if (failure != null && !(failure instanceof ShareNotOpenException)) {
+        boolean cannotWait = plan.isRemote() && String.valueOf(failure).contains("Open it to wait");
+        if (failure != null && !cannotWait && !(failure instanceof ShareNotOpenException)) {
             throw new Violation(this + " failed: " + failure, failure);
         }
         outcome = heard;

@@ -7,8 +7,8 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Caller;
-import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.UsedShare;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an attempt against the session that sent it, so that stores can trust what they are given. */
@@ -22,7 +22,7 @@ final class AttemptCheck {
      * @throws MalformedException if no working client could have sent it
      */
     static @Nullable Problem problemWith(
-            ToGateway.Submit submit, int bytes, Caller caller, Routes routes, OpenShare[] shares) {
+            ToGateway.Submit submit, int bytes, Caller caller, Routes routes, UsedShare[] shares) {
         Attempt attempt = submit.attempt();
         if (bytes > Attempt.MAX_BYTES) {
             return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
@@ -46,9 +46,10 @@ final class AttemptCheck {
         }
         EncodedParts parts = EncodedParts.of(attempt.parts());
         for (int part = 0; part < shares.length; part++) {
-            OpenShare share = caller.share(parts.share(part));
+            UsedShare share = caller.share(parts.share(part));
             if (share == null) {
-                return new Problem(Code.INVALID, "share " + parts.share(part) + " is not open in this session");
+                return new Problem(
+                        Code.NO_SUCH_SHARE, "there is no share " + parts.share(part) + " that this session may read");
             }
             shares[part] = share;
             if (!share.writable() && parts.writes(part)) {

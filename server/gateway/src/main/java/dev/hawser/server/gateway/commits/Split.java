@@ -7,8 +7,8 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.lane.Caller;
-import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
@@ -32,22 +32,22 @@ final class Split {
     private final Attempt whole;
     private final EncodedParts parts;
     private final Author author;
-    private final OpenShare[] shares;
+    private final UsedShare[] shares;
     private final int[] groupOfPart;
     private final List<Integer> groups = new ArrayList<>(2);
-    private final List<OpenShare> misplaced = new ArrayList<>(0);
+    private final List<UsedShare> misplaced = new ArrayList<>(0);
     private boolean usesShareOnlyReadable;
     private boolean readsDoubtfulCopy;
 
     /** Takes an attempt with the share of each of its parts. */
-    Split(Caller caller, ToGateway.Submit submit, int digest, OpenShare[] shares) {
+    Split(Caller caller, ToGateway.Submit submit, int digest, UsedShare[] shares) {
         this.shares = shares;
         whole = submit.attempt().withDigest(digest);
         parts = EncodedParts.of(whole.parts());
         author = new Author(caller.identity().name(), submit.label());
         groupOfPart = new int[shares.length];
         for (int i = 0; i < shares.length; i++) {
-            OpenShare share = shares[i];
+            UsedShare share = shares[i];
             usesShareOnlyReadable |= !share.writable();
             readsDoubtfulCopy |= parts.reads(i) && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
@@ -91,7 +91,7 @@ final class Split {
     }
 
     /** Returns the shares that are not where the process has said, as far as this gateway knows. */
-    List<OpenShare> misplaced() {
+    List<UsedShare> misplaced() {
         return misplaced;
     }
 

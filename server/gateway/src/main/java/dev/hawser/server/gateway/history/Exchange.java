@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.history;
 
 import dev.hawser.kernel.runtime.Timer;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
@@ -16,9 +17,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A lane's questions about the history. Each is asked again and again, until an answer satisfies it or its time is up. */
+/** A lane's questions about the history, and about shares that it does not hold. Each is asked again and again, until an answer satisfies it or its time is up. */
 public final class Exchange {
     /** One question to the stores. */
     interface Question {
@@ -103,6 +105,28 @@ public final class Exchange {
                         asked.take(server, answer);
                     }
                 });
+    }
+
+    /** Sends the group's leader a question, which is made from its number, and takes the first answer. */
+    public void askLeader(int group, LongFunction<Message> question, Answer<ToHistory> answer) {
+        ask(new Question() {
+            @Override
+            public long ask(long request) {
+                routes.send(group, question.apply(request));
+                return routes.silence().resendMicros();
+            }
+
+            @Override
+            public boolean take(int server, ToHistory reply) {
+                answer.accept(reply);
+                return true;
+            }
+
+            @Override
+            public void giveUp() {
+                answer.fail(Routes.unavailable(group));
+            }
+        });
     }
 
     void ask(Question question) {

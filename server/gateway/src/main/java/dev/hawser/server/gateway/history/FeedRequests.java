@@ -10,7 +10,6 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
-import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ConsumerChange;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
@@ -184,25 +183,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
 
     private void askLeader(
             int group, String name, @Nullable ConsumerChange change, Answer<ToHistory.Consumers> result) {
-        Routes routes = exchange.routes;
-        exchange.ask(new Exchange.Question() {
-            @Override
-            public long ask(long request) {
-                routes.send(group, new ToGroup.AskConsumers(routes.lane(), request, name, change));
-                return routes.silence().resendMicros();
-            }
-
-            @Override
-            public boolean take(int server, ToHistory reply) {
-                result.accept((ToHistory.Consumers) reply);
-                return true;
-            }
-
-            @Override
-            public void giveUp() {
-                result.fail(Routes.unavailable(group));
-            }
-        });
+        exchange.askLeader(
+                group,
+                request -> new ToGroup.AskConsumers(exchange.routes.lane(), request, name, change),
+                result.after(reply -> result.accept((ToHistory.Consumers) reply)));
     }
 
     private void fail(Problem.Code code, String text) {

@@ -193,16 +193,31 @@ public final class Bookmarks {
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
             if (track.isUsed && !fed.isNone() && fed.index() > track.seen.index() && !track.isPending(fed)) {
-                if (!track.seen.isNone() && track.seen.era() != fed.era()) {
-                    // By this echo the process knows whether all that its shortcuts have brought has been checked.
-                    process.accept(new ToProcess.Bookmarks(List.of(track.seen)));
-                }
+                echoBefore(fed, track);
                 track.seen = Objects.requireNonNull(track.progress).signed(fed, catalog);
                 news.add(track.seen);
             }
         }
         if (!news.isEmpty()) {
             process.accept(new ToProcess.Bookmarks(news));
+        }
+    }
+
+    /** Tells the process how far a leader had got that has answered its read, and so has found its earlier bookmarks good. */
+    public void tellOfRead(Bookmark read) {
+        Track track = track(read.group());
+        if (read.index() > track.seen.index()) {
+            echoBefore(read, track);
+            take(List.of(catalog.sign(read)));
+            track.wasJudged = true;
+            process.accept(new ToProcess.Bookmarks(List.of(track.seen)));
+        }
+    }
+
+    /** By this echo the process knows whether all that its shortcuts have brought has been checked. */
+    private void echoBefore(Bookmark next, Track track) {
+        if (!track.seen.isNone() && track.seen.era() != next.era()) {
+            process.accept(new ToProcess.Bookmarks(List.of(track.seen)));
         }
     }
 

@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 public interface Caller {
     Identity identity();
 
-    /** Returns the share if the session has it open. */
+    /** Returns the share if the session has it open, or if the directory has it and the session may read it. */
     @Nullable
-    OpenShare share(int id);
+    UsedShare share(int id);
 
     /** Returns how far the process may have seen the group's history. */
     List<Bookmark> bookmarksIn(int group);
 
     /** Tells whether the process's snapshot of a share that has moved may hold something that its former group has lost. */
-    boolean isInDoubt(OpenShare share, long snapshot);
+    boolean isInDoubt(UsedShare share, long snapshot);
 
     /** Sends the message with whatever else this pass of the loop has for the process. A closed session drops it. */
     void send(ToProcess message);

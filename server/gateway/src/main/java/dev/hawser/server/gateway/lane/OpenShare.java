@@ -1,24 +1,14 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
 
 /** A share that a session holds, with the session's right to it. */
-public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator) {
-    public int id() {
-        return entry.id();
-    }
-
-    /** Returns the group that the share is in, as far as this lane knows. */
+public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator) implements UsedShare {
+    @Override
     public int group() {
         return tap.progress().group();
-    }
-
-    /** Returns what tells the process of that group. */
-    public ToProcess.Moved placement() {
-        return new ToProcess.Moved(id(), group());
     }
 
     /** Ends the session's hold. */

@@ -3,6 +3,8 @@ package dev.hawser.server.gateway.sessions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Fingerprints;
+import dev.hawser.kernel.commit.Found;
+import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -23,7 +25,6 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.history.FeedRequests;
 import dev.hawser.server.gateway.lane.Budget;
-import dev.hawser.server.gateway.lane.Caller;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ final class Requests {
             Code.INVALID, "its id has been used or resolved before, or is too old, and an id serves one transaction");
 
     private final Services services;
-    private final Caller caller;
+    private final Session caller;
     private final String address;
     private final FrameStream frames;
     private final RoomForShares roomForShares;
@@ -59,7 +60,7 @@ final class Requests {
 
     Requests(
             Services services,
-            Caller caller,
+            Session caller,
             String address,
             FrameStream frames,
             RoomForShares room,
@@ -94,6 +95,8 @@ final class Requests {
             list(list, bytes + LARGE_REPLY_BYTES);
         } else if (message instanceof ToGateway.Locate locate) {
             locate(locate, bytes);
+        } else if (message instanceof ToGateway.Fetch fetch) {
+            fetch(fetch, bytes + (fetch.selection().limit() == 1 ? Found.MAX_BYTES : Extract.FULL_BYTES));
         } else if (message instanceof ToGateway.Keep keep) {
             keep(keep, bytes);
         } else if (message instanceof ToGateway.FeedRequest request) {
@@ -305,6 +308,22 @@ final class Requests {
             services.catalog().findLatest(locate.name(), loop, answer(locate.request(), bytes, share -> {
                 int leader = services.routes().leaderOf(share.group());
                 caller.send(new ToProcess.Located(locate.request(), share.id(), share.group(), leader));
+            }));
+        }
+    }
+
+    private void fetch(ToGateway.Fetch fetch, int bytes) {
+        if (admit(fetch.request(), bytes, problemWithNames(List.of(fetch.share())))) {
+            Answer<ToProcess> reply = answer(fetch.request(), bytes, caller::send);
+            services.fetches().fetch(fetch, caller, reply.after(fetched -> {
+                // A transaction whose snapshot is too old for the answer needs a later one. Without shares, that costs
+                // nothing.
+                if (!frames.hasShares()) {
+                    frames.hurry(fetched.extract().through());
+                } else if (!fetch.latest()) {
+                    frames.hurry(fetched.extract().since());
+                }
+                reply.accept(fetched);
             }));
         }
     }

@@ -21,6 +21,7 @@ import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -50,6 +51,10 @@ record Services(
         Referrals referrals,
         SpareWriters writers,
         Counts counts) {
+
+    Fetches fetches() {
+        return new Fetches(routes, rounds, catalog, history);
+    }
 
     /** Checks a token, and answers on the lane's loop. */
     void authenticate(String token, Answer<Identity> answer) {

@@ -22,6 +22,8 @@ import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.UsedShare;
+import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import dev.hawser.server.peers.ToLane;
 import java.util.List;
@@ -30,7 +32,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process that has been welcomed. It hands each of its messages to the part of the lane that deals with it. */
-final class Session implements Caller {
+final class Session implements Caller, Fetches.Reader {
     private static final int SHARES_PER_ITEM = 8;
 
     /** A process that dies after announcing a silence keeps its session for so long. */
@@ -345,8 +347,23 @@ final class Session implements Caller {
     }
 
     @Override
-    public @Nullable OpenShare share(int id) {
-        return frames.share(id);
+    public @Nullable UsedShare share(int id) {
+        UsedShare open = frames.share(id);
+        ShareEntry entry = open != null || shortcut ? null : services.catalog().share(id);
+        return entry == null || problemWith(entry) != null
+                ? open
+                : new UsedShare.Remote(entry, identity.may(Right.WRITE, entry.name()));
+    }
+
+    @Override
+    public @Nullable Problem problemWith(ShareEntry share) {
+        return Rights.toOpen(identity, operators, List.of(share), services.catalog());
+    }
+
+    @Override
+    public void onRead(Bookmark bookmark) {
+        bookmarks.tellDirectory(services.catalog().bookmark());
+        bookmarks.tellOfRead(bookmark);
     }
 
     @Override
@@ -360,8 +377,8 @@ final class Session implements Caller {
     }
 
     @Override
-    public boolean isInDoubt(OpenShare share, long snapshot) {
-        return frames.isInDoubt(share, snapshot);
+    public boolean isInDoubt(UsedShare share, long snapshot) {
+        return share instanceof OpenShare open && frames.isInDoubt(open, snapshot);
     }
 
     @Override
@@ -371,6 +388,10 @@ final class Session implements Caller {
 
     @Override
     public void hint(ToProcess.HotKey hint, boolean isLedHere) {
+        if (frames.share(hint.share()) == null) {
+            // A shortcut carries only shares that are open.
+            return;
+        }
         outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "") : hint);
     }
 

@@ -11,10 +11,10 @@ import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Counts;
-import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Ranks;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.TurnReady;
@@ -105,7 +105,7 @@ public final class Turns {
         }
         Map<Integer, List<Claim>> claimsByGroup = new TreeMap<>();
         for (Claim claim : Claim.withoutOverlaps(ask.claims())) {
-            OpenShare share = taker.caller.share(claim.share());
+            UsedShare share = taker.caller.share(claim.share());
             if (share == null || (!share.writable() && claim.mode() != Claim.Mode.READ)) {
                 return false;
             }

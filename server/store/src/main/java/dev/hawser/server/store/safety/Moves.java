@@ -107,6 +107,12 @@ public final class Moves {
         return place == null ? NEVER_MOVED : place;
     }
 
+    /** Tells whether the group serves a share that so many moves are known to have left with it. */
+    public boolean serves(int share, int moves) {
+        Place place = placeOf(share);
+        return place.stage == Stage.HERE && place.move >= moves;
+    }
+
     /** Tells whether the group has no note of one of the shares, and so would take it for an empty one that was created here. */
     public boolean hasNoNoteOfAny(List<Integer> shares) {
         for (int share : shares) {

@@ -1,0 +1,167 @@
+package dev.hawser.client.remote;
+
+import dev.hawser.HawserException;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.ShareDeletedException;
+import dev.hawser.client.raw.PartialCopy;
+import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that has been fetched as of one time. A run that cannot wait for an answer is unwound, and starts again with the same extracts
+ * once that has come. For one thread at a time.
+ */
+public final class Extracts {
+    /** What a fetch has come to. */
+    public enum Result {
+        ADDED,
+        AWAITED,
+        /** The objects have been written since the time, so the leader no longer has them as they were. */
+        STALE
+    }
+
+    private record Request(ShareIdentity share, Selection selection, CompletableFuture<ToProcess.Fetched> answer) {
+        /** Returns the answer, which must have come, or throws why there is none. */
+        ToProcess.Fetched get() {
+            try {
+                return answer.join();
+            } catch (CompletionException failed) {
+                if (failed.getCause() instanceof NoSuchShareException) {
+                    share.markDeleted();
+                    throw new ShareDeletedException(share.name());
+                }
+                throw failed.getCause() instanceof HawserException cause
+                        ? (HawserException) cause.fillInStackTrace()
+                        : failed;
+            }
+        }
+    }
+
+    private final Fetcher fetcher;
+    private final boolean latest;
+    private final Map<ShareIdentity, PartialCopy> copies = new HashMap<>();
+    private final Map<ShareIdentity, ShareHandle> handles = new HashMap<>();
+    private final List<Request> requests = new ArrayList<>();
+
+    /** By share, a request that has failed or is stale. Each later read that needs more of that share meets it. */
+    private final Map<ShareIdentity, Request> setbacks = new HashMap<>();
+
+    private int takenCount;
+    private long time;
+
+    /**
+     * Starts with nothing.
+     *
+     * @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold
+     */
+    public Extracts(Fetcher fetcher, long time, boolean latest) {
+        this.fetcher = fetcher;
+        this.time = time;
+        this.latest = latest;
+    }
+
+    long time() {
+        return time;
+    }
+
+    public PartialCopy copyOf(ShareIdentity share) {
+        return copies.computeIfAbsent(share, PartialCopy::new);
+    }
+
+    /** Returns null if the share has to be asked about first. */
+    public @Nullable ShareHandle handleOf(ShareIdentity share) {
+        ShareHandle handle = handles.get(share);
+        return handle != null ? handle : fetcher.handleOf(share);
+    }
+
+    /** Does what {@link PartialCopy.Source#fetch} is asked for, as far as it can. */
+    public Result fetch(ShareIdentity share, Selection selection, boolean mayGoOn) {
+        if (takenCount < requests.size()) {
+            // The body has swallowed the signal that unwinds it.
+            return Result.AWAITED;
+        }
+        if (!setbacks.containsKey(share)) {
+            send(share, selection);
+            if (!mayGoOn || !fetcher.awaitBriefly(requests.get(takenCount).answer)) {
+                return Result.AWAITED;
+            }
+            takeAnswers();
+        }
+        return staleRangeIn(share) == null ? Result.ADDED : Result.STALE;
+    }
+
+    /** Returns the range of the share that was found stale, or null. It throws why the share cannot be read, if it cannot. */
+    public @Nullable KeyRange staleRangeIn(ShareIdentity share) {
+        Request setback = setbacks.get(share);
+        return setback == null ? null : setback.get().extract().range();
+    }
+
+    /** Returns what completes once all requests have been answered, or have failed. */
+    public CompletableFuture<Void> answered() {
+        return CompletableFuture.allOf(untaken().stream().map(Request::answer).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Adds the answers to the copies, and tells whether none is stale. All must have come. */
+    public boolean takeAnswers() {
+        List<Request> answered = new ArrayList<>();
+        for (Request request : untaken()) {
+            if (request.answer.isCompletedExceptionally()) {
+                fetcher.forget(request.share);
+                setbacks.put(request.share, request);
+            } else {
+                answered.add(request);
+            }
+        }
+        if (latest && handles.isEmpty()) {
+            time = answered.stream()
+                    .mapToLong(request -> request.get().extract().through())
+                    .min()
+                    .orElse(time);
+        }
+        takenCount = requests.size();
+        boolean allHold = true;
+        for (Request request : answered) {
+            ToProcess.Fetched fetched = request.get();
+            handles.put(request.share, fetcher.note(request.share, fetched));
+            if (fetched.extract().holdsAt(time)) {
+                copyOf(request.share).add(fetched.extract());
+            } else if (!request.selection.equals(Fetcher.NOTHING)) {
+                setbacks.put(request.share, request);
+                allHold = false;
+            }
+        }
+        return allHold;
+    }
+
+    /** Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are. */
+    Extracts renewed() {
+        List<Request> answered = requests.stream()
+                .filter(request -> !request.answer.isCompletedExceptionally())
+                .toList();
+        long newest = answered.stream()
+                .mapToLong(request -> request.get().extract().through())
+                .max()
+                .orElse(time);
+        var next = new Extracts(fetcher, newest, true);
+        answered.forEach(request -> next.send(request.share, request.selection));
+        return next;
+    }
+
+    private void send(ShareIdentity share, Selection selection) {
+        requests.add(new Request(share, selection, fetcher.fetch(share, time, latest, selection)));
+    }
+
+    private List<Request> untaken() {
+        return requests.subList(takenCount, requests.size());
+    }
+}

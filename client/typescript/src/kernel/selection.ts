@@ -1,0 +1,17 @@
+import { type Key, type KeyRange, rangeOf, type Span, successor } from './keys.js';
+
+/** The first objects of a range, or the last. */
+export interface Selection extends KeyRange {
+  readonly limit: number;
+  readonly backwards: boolean;
+}
+
+export const allOf = (span: Span): Selection => ({
+  ...rangeOf(span),
+  limit: typeof span === 'string' ? 1 : Infinity,
+  backwards: false,
+});
+
+/** Returns the part of the range that a walk has seen when it stops at the key. */
+export const through = ({ from, to, backwards }: Selection, key: Key): KeyRange =>
+  backwards ? { from: key, to } : { from, to: successor(key) };

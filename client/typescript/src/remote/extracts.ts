@@ -1,0 +1,145 @@
+import type { Requests } from '../connection/requests.js';
+import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
+import { allOf, type Selection } from '../kernel/selection.js';
+import { ShareIdentity } from '../view/share-identity.js';
+import type { Incoming } from '../wire/to-process.js';
+import { PartialCopy } from './partial-copy.js';
+
+/** No collection has this key, so its answer tells only of the share. */
+export const NOTHING = allOf('');
+const MAX_PLACES = 16_384;
+
+/** What an attempt must know of a share. */
+export interface Place {
+  readonly share: number;
+  readonly movedTo: number;
+}
+
+/** What a run lacks. */
+export interface Need {
+  readonly share: ShareIdentity;
+  readonly selection: Selection;
+}
+
+const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/${name}`;
+
+/** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
+export class Fetcher {
+  readonly #places = new Map<string, Place>();
+
+  constructor(private readonly requests: Requests) {}
+
+  /** Finds the share that has the name now. */
+  async find(name: string, timeoutMs: number): Promise<ShareIdentity> {
+    const found = await this.requests.ask(
+      { kind: 'fetch', share: name, time: 0, latest: true, selection: NOTHING },
+      timeoutMs,
+    );
+    const share = new ShareIdentity(name, found.generation, true);
+    this.#note(share, found);
+    return share;
+  }
+
+  async fetch(
+    { share, selection }: Need,
+    time: number,
+    latest: boolean,
+    timeoutMs: number,
+  ): Promise<Incoming<'fetched'>> {
+    const { name, generation } = share;
+    try {
+      const found = await this.requests.ask(
+        { kind: 'fetch', share: name, generation, time, latest, selection },
+        timeoutMs,
+      );
+      this.#note(share, found);
+      return found;
+    } catch (failure) {
+      this.forget(share);
+      if (!(failure instanceof NoSuchShareError)) throw failure;
+      share.isDeleted = true;
+      throw new ShareDeletedError(name);
+    }
+  }
+
+  placeOf(share: ShareIdentity): Place | undefined {
+    return this.#places.get(labelOf(share));
+  }
+
+  /** Has the next transaction that uses the share ask about it first. */
+  forget(share: ShareIdentity): void {
+    this.#places.delete(labelOf(share));
+  }
+
+  #note(identity: ShareIdentity, { share, movedTo }: Place): void {
+    if (this.#places.size >= MAX_PLACES) this.#places.clear();
+    this.#places.set(labelOf(identity), { share, movedTo });
+  }
+}
+
+/** What has been fetched of one share. */
+export interface Fetched {
+  readonly copy: PartialCopy;
+  place: Place | undefined;
+  /** What each later read that needs more of the share meets: why it cannot be read, or objects that have been written since the time. */
+  setback?: Error | Incoming<'fetched'>;
+}
+
+/** All that has been fetched as of one time. A run cannot wait, so it ends when it lacks something, and starts again once that has come. */
+export class Extracts {
+  readonly #byShare = new Map<string, Fetched>();
+  readonly #needs: Need[] = [];
+  #newest = 0;
+
+  /** @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold */
+  constructor(
+    private readonly fetcher: Fetcher,
+    public time: number,
+    private readonly latest: boolean,
+  ) {}
+
+  of(share: ShareIdentity): Fetched {
+    let fetched = this.#byShare.get(labelOf(share));
+    if (!fetched)
+      this.#byShare.set(labelOf(share), (fetched = { copy: new PartialCopy(), place: this.fetcher.placeOf(share) }));
+    return fetched;
+  }
+
+  /** Tells whether none of the answers is stale. It rejects only in an outage. */
+  async fetch(needs: readonly Need[], timeoutMs: number): Promise<boolean> {
+    const answers = await Promise.all(needs.map((need) => this.#ask(need, timeoutMs)));
+    const ends = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer.through]));
+    if (this.latest && this.#needs.length === 0 && ends.length > 0) this.time = Math.min(...ends);
+    this.#newest = Math.max(this.#newest, ...ends);
+    return answers.map((answer, i) => this.#take(needs[i]!, answer)).every(Boolean);
+  }
+
+  /** Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are. */
+  renew(timeoutMs: number): Promise<boolean> {
+    this.time = this.#newest;
+    this.#byShare.clear();
+    return this.fetch(this.#needs.splice(0), timeoutMs);
+  }
+
+  #ask(need: Need, timeoutMs: number): Promise<Incoming<'fetched'> | Error> {
+    return this.fetcher.fetch(need, this.time, this.latest, timeoutMs).catch((failure: Error) => {
+      if (failure instanceof RefusedError && failure.reason !== 'denied') throw failure;
+      return failure;
+    });
+  }
+
+  #take(need: Need, answer: Incoming<'fetched'> | Error): boolean {
+    const fetched = this.of(need.share);
+    if (answer instanceof Error) {
+      fetched.setback = answer;
+      return true;
+    }
+    this.#needs.push(need);
+    fetched.place = answer;
+    if (need.selection === NOTHING) return true;
+    const holds = answer.since <= this.time && this.time <= answer.through;
+    if (holds) fetched.copy.add(answer.range, answer.objects);
+    else fetched.setback = answer;
+    return holds;
+  }
+}

@@ -1,0 +1,40 @@
+import type { KeyRange } from '../kernel/keys.js';
+import { Reader } from '../kernel/reader.js';
+import type { Selection } from '../kernel/selection.js';
+import type { Tree } from '../kernel/tree.js';
+import { applyChange, readChange } from '../kernel/writes.js';
+
+/** The ranges of a share that have been fetched, all as of one time. */
+export class PartialCopy {
+  /** It lacks the objects of the other ranges, which does not mean that there are none. */
+  tree: Tree;
+  /** In order, and joined where they touch. */
+  #ranges: KeyRange[] = [];
+
+  add(range: KeyRange, objects: Uint8Array): void {
+    this.tree = new Reader(objects).all(readChange).reduce(applyChange, this.tree);
+    const before = this.#ranges.filter(({ to }) => to < range.from);
+    const after = this.#ranges.filter(({ from }) => from > range.to);
+    const touching = [range, ...this.#ranges.slice(before.length, this.#ranges.length - after.length)];
+    const ends = touching.flatMap(({ from, to }) => [from, to]).sort();
+    this.#ranges = [...before, { from: ends[0]!, to: ends.at(-1)! }, ...after];
+  }
+
+  /** Returns the selection's range from the first key that has not been fetched, if there is one. */
+  missingOf({ from, to, backwards }: Selection): KeyRange | undefined {
+    const held = this.#lastThat((range) => (backwards ? range.from < to : range.from <= from));
+    if (held && backwards && held.to >= to) to = held.from;
+    if (held && !backwards && held.to > from) from = held.to;
+    return from < to ? { from, to } : undefined;
+  }
+
+  #lastThat(isEarlyEnough: (range: KeyRange) => boolean): KeyRange | undefined {
+    let [low, high] = [0, this.#ranges.length];
+    while (low < high) {
+      const middle = (low + high) >>> 1;
+      if (isEarlyEnough(this.#ranges[middle]!)) low = middle + 1;
+      else high = middle;
+    }
+    return this.#ranges[low - 1];
+  }
+}

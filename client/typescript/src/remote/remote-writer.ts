@@ -1,0 +1,58 @@
+import { type Key, type Span, successor } from '../kernel/keys.js';
+import { allOf, type Selection } from '../kernel/selection.js';
+import { scan } from '../kernel/tree.js';
+import type { OtherForms } from '../transaction/other-forms.js';
+import { ShareWriter } from '../transaction/share-writer.js';
+import { ShareCopy } from '../view/share-copy.js';
+import type { ShareIdentity } from '../view/share-identity.js';
+import type { Fetched, Need } from './extracts.js';
+
+/** One run's work on a share that is not open. What ends the run is recorded as well as thrown, since a body may swallow the error. */
+export class RemoteWriter extends ShareWriter {
+  need: Need | undefined;
+  /** Where it would have read something that has been overwritten since its snapshot. */
+  lostOn: Key | undefined;
+
+  /** @param suspects the keys whose objects even a blind write should look at first */
+  constructor(
+    share: ShareIdentity,
+    readonly fetched: Fetched,
+    otherForms?: OtherForms,
+    private readonly suspects?: ReadonlySet<Key>,
+  ) {
+    super(new ShareCopy(fetched.place?.share ?? 0, share, fetched.copy.tree), otherForms);
+  }
+
+  override load(selection: Selection): void {
+    const { copy, setback } = this.fetched;
+    const missing = copy.missingOf(selection);
+    if (!missing) return;
+    const { from, to, backwards } = selection;
+    const known = backwards ? { from: missing.to, to } : { from, to: missing.from };
+    const limit = selection.limit - (selection.limit === Infinity ? 0 : scan(this.tree, known, selection.limit).length);
+    if (limit <= 0) return;
+    if (setback instanceof Error) throw setback;
+    if (setback) {
+      // It counts as read, so that a turn will claim it.
+      const { range } = setback;
+      super.dependOn(range.to === successor(range.from) ? range.from : range);
+      this.lostOn = range.from;
+    } else {
+      this.need ??= {
+        share: this.base.identity,
+        selection: known.from === known.to ? selection : { ...missing, limit, backwards },
+      };
+    }
+    throw new Error('This run has ended, to fetch what it reads. A body must not catch this.');
+  }
+
+  override dependOn(span: Span): void {
+    this.load(allOf(span));
+    super.dependOn(span);
+  }
+
+  override peek(key: Key): Uint8Array | undefined {
+    if (this.suspects?.has(key)) this.load(allOf(key));
+    return super.peek(key);
+  }
+}

@@ -1,0 +1,80 @@
+import { expect, test } from 'vitest';
+import { follow, NoSuchShareError, ShareDeletedError } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+const cluster = useCluster('plain');
+
+async function twoOn(name: string) {
+  const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
+  return { owner, stranger, share: await owner.create(name), remote: await stranger.remote(name) };
+}
+
+test('pages are read in both directions, with the own writes on top', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/pages');
+  await owner.transact((tx) => {
+    for (let key = 0; key < 20_000; key++) share.map<number>('n', 'integer').put(tx, key, key);
+  });
+  const numbers = remote.map<number>('n', 'integer');
+
+  const seen = await stranger.transact((tx) => {
+    numbers.delete(tx, 11);
+    numbers.delete(tx, 19_999);
+    const pages = [numbers.scan(tx, { from: 10, limit: 3 }), numbers.scan(tx, { limit: 2, backwards: true })];
+    return [...pages.map((page) => [...page.keys()]), numbers.size(tx)];
+  });
+
+  expect(seen).toEqual([[10, 12, 13], [19_998, 19_997], 19_998]);
+  expect(await stranger.fetch((now) => [numbers.get(now, 11), numbers.get(now, 12)])).toEqual([undefined, 12]);
+  expect(stranger.snapshot().shares).toEqual([]);
+});
+
+test('a reference is followed into a share that is not open', async () => {
+  const { owner, share } = await twoOn('remote/refs');
+  await owner.transact((tx) => share.map<number>('weights').put(tx, 'a', 21_000));
+  const [ref, third] = [share.map<number>('weights').ref('a'), await cluster.connect()];
+
+  expect(await third.transact((tx) => follow(tx, ref))).toBe(21_000);
+  expect(await third.fetch((now) => follow(now, ref))).toBe(21_000);
+});
+
+test('no increment is lost, and no read is torn, while the owner keeps writing', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/busy');
+  const [own, far] = [share.map<number>('n'), remote.map<number>('n')];
+  const gaps = new Set<number>();
+  const add = async (hawser: typeof owner, map: typeof own) => {
+    for (let i = 0; i < 40; i++) {
+      await hawser.transact((tx) => {
+        const [a, b] = [map.get(tx, 'a') ?? 0, map.get(tx, 'b') ?? 0];
+        gaps.add(a - b);
+        map.put(tx, 'a', a + 1);
+        map.put(tx, 'b', b + 1);
+      });
+      gaps.add(await stranger.fetch((now) => far.require(now, 'a') - far.require(now, 'b')));
+    }
+  };
+
+  await Promise.all([add(owner, own), add(owner, own), add(stranger, far)]);
+
+  expect([...gaps]).toEqual([0]);
+  expect(await stranger.fetch((now) => far.get(now, 'a'))).toBe(120);
+});
+
+test('a blind put does not destroy a field that its writer does not know', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/fields');
+  await owner.transact((tx) => share.map('cargo').put(tx, 'a', { kg: 1, hazard: 'explosive' }));
+
+  await expect(stranger.transact((tx) => remote.map('cargo').put(tx, 'a', { kg: 2 }))).rejects.toThrow(/hazard/);
+});
+
+test('an append needs no copy, and ends with its share', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/events');
+  const append = () => stranger.transact((tx) => remote.queue('events').append(tx, 'moved'));
+
+  await append();
+  expect(await owner.transact((tx) => share.queue('events').poll(tx))).toBe('moved');
+  await expect(stranger.transact((tx) => remote.queue('events').take(tx))).rejects.toThrow(/Open it to wait/);
+
+  await owner.delete('remote/events');
+  await expect(append()).rejects.toThrow(ShareDeletedError);
+  await expect(stranger.remote('remote/events')).rejects.toThrow(NoSuchShareError);
+});

@@ -1,0 +1,29 @@
+package dev.hawser.kernel.lookup;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyRange;
+
+/**
+ * All the objects that a range of a share has at each time from {@code since} to {@code through}.
+ *
+ * @param objects an encoded put for each
+ */
+public record Extract(long since, long through, KeyRange range, Slice objects) {
+    /** An extract ends with the object that takes it past this size, as its leader does nothing else while it cuts one. */
+    public static final int FULL_BYTES = 128 << 10;
+
+    public boolean holdsAt(long time) {
+        return since <= time && time <= through;
+    }
+
+    public void write(ByteWriter out) {
+        range.write(out.writeVarint(since).writeVarint(through));
+        out.writeSlice(objects);
+    }
+
+    public static Extract read(ByteReader in) {
+        return new Extract(in.readVarint(), in.readVarint(), KeyRange.read(in), in.readSlice());
+    }
+}

@@ -1,0 +1,8 @@
+# Tests changed for lookups
+
+| Test | Why | What replaces it |
+|---|---|---|
+| `CommitsTest.aShareThatIsNotOpenCannotBeWritten` | An attempt may now name any share that its token may read | `aShareThatIsNotOpenCanBeWritten`, and `AccessTest.aShareThatMayNotBeReadCanBeNeitherFetchedNorWritten` |
+| `CommitsTest.theObjectBehindADeniedGuardGoesOnlyToASessionThatHoldsItsShare` | The right now decides, and not whether the share is open | Its first half stays. The second is `AccessTest.theObjectBehindADeniedGuardGoesOnlyToASessionThatMayStillReadIt` |
+| The simulation's `MapSubject` | Half of its scans now go backwards | Both are compared with the model |
+| The simulation's seeds that divide by three | Their applications also use shares that they have not opened | The same oracles judge them |

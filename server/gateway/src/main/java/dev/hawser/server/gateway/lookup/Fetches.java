@@ -1,0 +1,108 @@
+package dev.hawser.server.gateway.lookup;
+
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.history.Exchange;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A lane's reads of shares that need not be open. */
+public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchange exchange) {
+    /** Whoever reads. */
+    public interface Reader {
+        /** Returns why it may not read the share, or null. */
+        @Nullable
+        Problem problemWith(ShareEntry share);
+
+        /** Returns how far it may have seen the group's history. */
+        List<Bookmark> bookmarksIn(int group);
+
+        /** Hears how far into a group's history an answer reaches. */
+        void onRead(Bookmark bookmark);
+    }
+
+    /** The reader must have the right to know whether a share of that name exists. */
+    public void fetch(ToGateway.Fetch fetch, Reader reader, Answer<ToProcess.Fetched> answer) {
+        Answer<ShareEntry> found = answer.after(share -> read(share, fetch, reader, answer));
+        catalog.find(List.of(fetch.share()), false, routes.loop(), answer.after(shares -> {
+            if (shares.get(0).generation() < fetch.generation()) {
+                catalog.findLatest(fetch.share(), routes.loop(), found);
+            } else {
+                found.accept(shares.get(0));
+            }
+        }));
+    }
+
+    private void read(ShareEntry share, ToGateway.Fetch fetch, Reader reader, Answer<ToProcess.Fetched> answer) {
+        boolean isAny = fetch.generation() == ToGateway.Fetch.ANY_GENERATION;
+        Problem problem =
+                isAny || share.generation() == fetch.generation() ? reader.problemWith(share) : deleted(share);
+        if (problem != null) {
+            answer.fail(problem);
+            return;
+        }
+        // The leader is asked to reach the time, and nothing that a process sends may advance the cluster's.
+        long time = Math.min(fetch.time(), routes.clock().now());
+        askLeader(
+                share.group(),
+                reader,
+                request -> new ToGroup.AskExtract(
+                        routes.lane(), request, share.id(), share.moves(), time, fetch.latest(), fetch.selection()),
+                answer.after(reply -> {
+                    if (reply instanceof ToHistory.Extracted cut) {
+                        reader.onRead(cut.bookmark());
+                        int movedTo = share.group() == share.firstGroup() ? 0 : share.group();
+                        var fetched = new ToProcess.Fetched(
+                                fetch.request(), share.id(), share.generation(), movedTo, cut.extract());
+                        // A transaction's own commit puts it in the order of real time.
+                        order(fetch.latest() ? cut.extract().since() : 0, cut.storeSet(), fetched, answer);
+                    } else {
+                        Denial.Reason reason = ((ToHistory.Unreadable) reply).reason();
+                        answer.fail(
+                                reason == Denial.Reason.SHARE_DELETED && !isAny ? deleted(share) : unreadable(reason));
+                    }
+                }));
+    }
+
+    /** Answers once whatever begins later must get a higher time than what has been read. */
+    <T> void order(long time, int storeSet, T result, Answer<T> answer) {
+        rounds.require(storeSet);
+        if (time > 0 && rounds.lacksMajority()) {
+            answer.fail(TimeRounds.NO_MAJORITY);
+        } else {
+            rounds.tell(time, () -> answer.accept(result));
+        }
+    }
+
+    void askLeader(int group, Reader reader, LongFunction<ToGroup> question, Answer<ToHistory> answer) {
+        if (routes.isUnreachable(group)) {
+            answer.fail(Routes.unavailable(group));
+        } else {
+            exchange.askLeader(
+                    group, request -> ToGroup.Given.of(reader.bookmarksIn(group), question.apply(request)), answer);
+        }
+    }
+
+    static Problem unreadable(Denial.Reason reason) {
+        return new Problem(
+                Problem.Code.UNAVAILABLE,
+                reason == Denial.Reason.IN_DOUBT
+                        ? "a commit on those objects is in doubt, as one of its groups is down"
+                        : "a share has just been created, moved or deleted, and not all servers have heard");
+    }
+
+    private static Problem deleted(ShareEntry share) {
+        return new Problem(Problem.Code.NO_SUCH_SHARE, "share '" + share.name() + "' has been deleted");
+    }
+}

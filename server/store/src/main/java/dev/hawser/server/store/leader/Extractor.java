@@ -1,0 +1,121 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.shares.ObjectTable;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Prepared;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers reads of shares that are not open, from the applied state.
+ *
+ * <p>No old versions are kept, so an extract says between which times it holds. It begins at or after the last write to its range. It
+ * ends at the group's last time, or just below a prepared attempt that writes there, and like a closed time that is final. A deposed
+ * leader's extract is therefore true as well. Only one that must be the latest waits for a batch, which proves the lead, and then for
+ * the writers that were prepared by then, since those may have been confirmed.
+ */
+final class Extractor {
+    private final GroupContext context;
+    private final GroupState state;
+    private final WaitingReads waiting;
+    private final IntSupplier storeSet;
+
+    Extractor(GroupContext context, GroupState state, WaitingReads waiting, IntSupplier storeSet) {
+        this.context = context;
+        this.state = state;
+        this.waiting = waiting;
+        this.storeSet = storeSet;
+    }
+
+    void onAsk(int server, ToGroup.AskExtract ask) {
+        Mailbox lane = ToHistory.ofLane(server, ask.lane());
+        if (!ask.latest() && ask.time() <= state.last()) {
+            answer(lane, ask, 0);
+        } else {
+            waiting.afterBatch(ask.time(), () -> answer(lane, ask, ask.latest() ? state.highestTime() : 0));
+        }
+    }
+
+    /** Takes the highest proposal that must be decided first. */
+    private void answer(Mailbox lane, ToGroup.AskExtract ask, long awaited) {
+        Denial.Reason absence = absenceOf(ask);
+        if (absence != null) {
+            context.courier().send(lane, new ToHistory.Unreadable(ask.request(), absence));
+            return;
+        }
+        ShareObjects share = state.share(ask.share());
+        var objects = new ByteWriter();
+        KeyRange range = cut(share.objects(), ask.selection(), objects);
+        List<Prepared> writers = new ArrayList<>();
+        state.undecided().marks().forEachOverlapping(new Claim(ask.share(), range, Claim.Mode.READ), mark -> {
+            if (mark.claim().mode() != Claim.Mode.READ) {
+                writers.add(mark.holder());
+            }
+        });
+        long through = state.last();
+        for (Prepared writer : writers) {
+            long below = writer.earliestTime() - 1;
+            if (writer.proposal() <= awaited || below < ask.time() || mayBeWrittenAfter(share, range, below)) {
+                waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                return;
+            }
+            through = Math.min(through, below);
+        }
+        long since = mayBeWrittenAfter(share, range, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
+        var extract = new Extract(since, through, range, objects.toSlice());
+        context.courier()
+                .send(
+                        lane,
+                        new ToHistory.Extracted(
+                                ask.request(), state.bookmark(context.group()), storeSet.getAsInt(), extract));
+    }
+
+    private Denial.@Nullable Reason absenceOf(ToGroup.AskExtract ask) {
+        if (state.deleted().contains(ask.share())) {
+            return Denial.Reason.SHARE_DELETED;
+        }
+        return state.moves().serves(ask.share(), ask.moves()) ? null : Denial.Reason.MOVED;
+    }
+
+    private static boolean mayBeWrittenAfter(ShareObjects share, KeyRange range, long time) {
+        return time < share.horizon() || share.writtenAfter(range, time) != null;
+    }
+
+    /** Writes as many of the selected objects as fit, and returns the range of which they are all. */
+    private static KeyRange cut(ObjectTable table, Selection selection, ByteWriter out) {
+        ObjectTable.Walk walk = table.scan(selection.range());
+        KeyRange rest = selection.range();
+        for (int count = 1; rest != null; count++) {
+            if (selection.backwards()) {
+                Key last = table.lastIn(rest);
+                if (last == null) {
+                    break;
+                }
+                walk = table.scan(selection.through(last));
+                rest = selection.after(selection.through(last));
+            }
+            if (!walk.next()) {
+                break;
+            }
+            walk.writeAsPut(out);
+            if (count == selection.limit() || out.size() >= Extract.FULL_BYTES) {
+                return selection.through(walk.key());
+            }
+        }
+        return selection.range();
+    }
+}

@@ -1,0 +1,161 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Identity;
+import dev.hawser.Outcome;
+import dev.hawser.Ref;
+import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A process uses shares that it has not opened. */
+class RemoteShareTest {
+    record Job(Ref<Integer> weight) {}
+
+    record OldCargo(@Identity String bill, int weightKg) {}
+
+    record NewCargo(String bill, int weightKg, String hazard) {}
+
+    private final Scenario story = new Scenario(3, 3, 2);
+    private final SimulatedClient owner = story.connect();
+    private final SimulatedClient stranger = story.cluster.newClient(0);
+    private final Share remote = story.await(stranger.findRemote("share0"));
+
+    @Test
+    void readsPagesInBothDirectionsWithItsOwnWritesOnTop() {
+        run(
+                owner,
+                tx -> IntStream.range(0, 20_000)
+                        .forEach(key -> numbers(owner.share("share0")).put(tx, key, key)));
+
+        List<Object> seen = commit(stranger, tx -> {
+            numbers(remote).delete(tx, 11);
+            numbers(remote).delete(tx, 19_999);
+            return List.of(
+                    List.copyOf(numbers(remote).scan(tx, 10, null, 3).keySet()),
+                    List.copyOf(numbers(remote).scanBackwards(tx, null, null, 2).keySet()),
+                    numbers(remote).size(tx));
+        });
+
+        assertThat(seen).containsExactly(List.of(10, 12, 13), List.of(19_998, 19_997), 19_998);
+        assertThat(stranger.hawser().snapshot().shares()).isEmpty();
+    }
+
+    @Test
+    void aBlindWriteFetchesNothing() {
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskExtract);
+
+        run(stranger, tx -> remote.queue("events", String.class).append(tx, "moved"));
+
+        assertThat(this.<List<String>>commit(owner, owner.share("share0").queue("events", String.class)::values))
+                .containsExactly("moved");
+    }
+
+    @Test
+    void aReferenceIsFollowedIntoAShareThatIsNotOpen() {
+        SimulatedClient planner = story.connect("share1");
+        run(owner, tx -> {
+            numbers(owner.share("share0")).put(tx, 7, 21_000);
+            owner.share("share1")
+                    .map("jobs", Job.class)
+                    .put(tx, "j", new Job(numbers(owner.share("share0")).ref(7)));
+        });
+        Ref<Integer> weight = commit(
+                planner,
+                tx -> planner.share("share1")
+                        .map("jobs", Job.class)
+                        .require(tx, "j")
+                        .weight());
+
+        assertThat(this.<Integer>commit(planner, weight::require)).isEqualTo(21_000);
+        assertThat(story.<Integer>await(planner.hawser().fetchAsync(weight::require)))
+                .isEqualTo(21_000);
+    }
+
+    @Test
+    void aBlindPutKeepsFieldsThatItsWriterDoesNotKnow() {
+        SharedMap<String, NewCargo> cargo = owner.share("share0").map("cargo", NewCargo.class);
+        run(owner, tx -> cargo.put(tx, "a", new NewCargo("B7", 4_000, "explosive")));
+
+        run(stranger, tx -> remote.map("cargo", OldCargo.class).put(tx, "a", new OldCargo("B7", 9_000)));
+
+        assertThat(this.<List<NewCargo>>commit(owner, cargo::values))
+                .containsExactly(new NewCargo("B7", 9_000, "explosive"));
+    }
+
+    @Test
+    void aStrangerGetsItsTurnOnABusyObject() {
+        for (int rival = 0; rival < 4; rival++) {
+            keepIncrementing(story.connect());
+        }
+        story.passMillis(500);
+
+        int written = commit(stranger, tx -> increment(tx, remote));
+
+        assertThat(written).isGreaterThan(20);
+        assertThat(story.<Integer>await(
+                        stranger.hawser().fetchAsync(context -> numbers(remote).require(context, 0))))
+                .isGreaterThanOrEqualTo(written);
+    }
+
+    @Test
+    void aBlindWriterFollowsAMoveAndLearnsOfADeletion() {
+        int target = 3 - story.stage.groupOf("share0");
+        story.await(owner.hawser().adminAsync("move", "{\"share\":\"share0\",\"group\":%d}".formatted(target)));
+        story.passMillis(3_000);
+        assertThat(story.await(owner.hawser().locateAsync("share0")).group()).isEqualTo(target);
+
+        run(stranger, tx -> remote.counter("visits").add(tx, 1));
+        assertThat(this.<Long>commit(owner, owner.share("share0").counter("visits")::get))
+                .isEqualTo(1);
+
+        story.await(owner.hawser().deleteAsync("share0"));
+        story.await(owner.open(List.of("share0")));
+        assertThat(failureOf(tx -> remote.counter("visits").add(tx, 1))).isInstanceOf(ShareDeletedException.class);
+    }
+
+    @Test
+    void itCannotWaitForAChangeOfWhichItWouldNotHear() {
+        assertThat(failureOf(tx -> remote.queue("events", String.class).take(tx)))
+                .hasMessageContaining("Open it to wait");
+    }
+
+    private Throwable failureOf(Consumer<Transaction> body) {
+        return story.await(stranger.hawser().runAsync(body).handle((outcome, failure) -> failure));
+    }
+
+    private void keepIncrementing(SimulatedClient client) {
+        client.when(
+                client.hawser().transactAsync(tx -> increment(tx, client.share("share0"))),
+                (outcome, failure) -> client.loop().execute(() -> keepIncrementing(client)));
+    }
+
+    private static int increment(Transaction tx, Share share) {
+        int next = Objects.requireNonNullElse(numbers(share).get(tx, 0), 0) + 1;
+        numbers(share).put(tx, 0, next);
+        return next;
+    }
+
+    private static SharedMap<Integer, Integer> numbers(Share share) {
+        return share.map("numbers", Integer.class, Integer.class);
+    }
+
+    private void run(SimulatedClient client, Consumer<Transaction> body) {
+        assertThat(story.await(client.hawser().runAsync(body))).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private <T> T commit(SimulatedClient client, Function<Transaction, T> body) {
+        return ((Outcome.Committed<T>) story.await(client.hawser().transactAsync(body))).value();
+    }
+}
