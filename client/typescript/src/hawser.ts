@@ -1,4 +1,5 @@
 import { FETCH_IN_BODY, fetchWith } from './remote/fetch.js';
+import { valuesIn } from './compute/results.js';
 import type { ConnectionState } from './connection/connection.js';
 import { requireSendable } from './connection/requests.js';
 import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
@@ -298,8 +299,9 @@ export class Hawser extends Handle {
   async resolve(id: TransactionId): Promise<Resolution> {
     parseId(id); // Rejects text that is no id, before it is kept to be sent again.
     try {
-      const { resolution, time } = await this.#engine.requests.ask({ kind: 'resolve', id }, this.#deadlineMs);
-      return resolution === 'committed' ? { status: resolution, time } : { status: resolution };
+      const { resolution, time, returned } = await this.#engine.requests.ask({ kind: 'resolve', id }, this.#deadlineMs);
+      if (resolution !== 'committed') return { status: resolution };
+      return { status: resolution, time, ...(returned.length > 0 && { results: valuesIn(returned) }) };
     } catch (failure) {
       if (failure instanceof RefusedError && failure.reason === 'unavailable') return { status: 'unknown' };
       throw failure;

@@ -1,10 +1,24 @@
-export type { SharedCollection, SomeFields, Update } from './collections/collection.js';
+export type { SharedCollection } from './collections/collection.js';
 export type { SharedCounter } from './collections/counter.js';
 export type { SharedList } from './collections/list.js';
 export { type EntryChange, follow, type SharedMap } from './collections/map.js';
 export type { Index } from './collections/local-index.js';
 export type { SharedQueue } from './collections/queue.js';
 export type { SharedSet } from './collections/set.js';
+export {
+  atLeast,
+  atMost,
+  type Comparison,
+  equalTo,
+  type Expression,
+  field,
+  greaterThan,
+  lessThan,
+  notEqualTo,
+  type Operand,
+} from './compute/expression.js';
+export type { UpdateResult } from './compute/results.js';
+export type { SomeFields, Update } from './compute/update.js';
 export type { ConnectionState } from './connection/connection.js';
 export type { Socket, SocketOpener } from './connection/socket.js';
 export type { ShortcutPolicy } from './shortcut/shortcuts.js';

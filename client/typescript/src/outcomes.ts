@@ -79,7 +79,12 @@ export type Outcome<T> = Committed<T> | Aborted | Refused | Unknown<T>;
  * - `unknown`: the cluster did not answer. Ask again.
  */
 export type Resolution =
-  | { readonly status: 'committed'; readonly time: number }
+  | {
+      readonly status: 'committed';
+      readonly time: number;
+      /** The values of each update that was `returning` some, in the order in which the body made them. */
+      readonly results?: readonly Readonly<Record<string, unknown>>[];
+    }
   | { readonly status: 'nothingWritten' | 'expired' | 'unknown' };
 
 export const refused = (reason: RefusalReason, message: string): Refused => ({ status: 'refused', reason, message });

@@ -228,7 +228,7 @@ const toProcess: ToProcess[] = [
   { kind: 'holdBack' },
   { kind: 'askReceipt' },
   { kind: 'frameEnd', view: time, probe: 128 },
-  { kind: 'committed', id, number: 2, time },
+  { kind: 'committed', id, number: 2, time, returned: unhex('0104016e0105') },
   { kind: 'denied', id, number: 2, rank: 900n, denial: { reason: 'impossibleTime', share: 7, key: 'a' } },
   ...[{}, { found: { object: undefined } }, { found: { object } }].map((found): ToProcess => ({
     kind: 'denied',
@@ -239,7 +239,7 @@ const toProcess: ToProcess[] = [
   })),
   { kind: 'refused', id, number: 2, problem },
   { kind: 'turnGranted', id, turn: 2, rank: MAX_I64, limitMicros: 1_000_000 },
-  { kind: 'resolved', request: 3, resolution: 'expired', time: 0, attempt: 0 },
+  { kind: 'resolved', request: 3, resolution: 'expired', time: 0, attempt: 0, returned: unhex('') },
   { kind: 'pulse', probe: 128, time, unavailable: [300] },
   { kind: 'adminReply', request: 4, json: '{}' },
   { kind: 'closing' },

@@ -1,3 +1,6 @@
+import { Program } from '../compute/program.js';
+import type { UpdateResult } from '../compute/results.js';
+import { compile, type Update } from '../compute/update.js';
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { patched, readFields, writeFields } from '../kernel/fields.js';
@@ -13,19 +16,8 @@ import { hasParts } from '../values/values.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
+import { ComputedUpdate, explaining } from './computed-update.js';
 import { guardUpdate } from './update-guard.js';
-
-/** Some fields of a record. Null stands for a field that is not there. */
-export type SomeFields<V> = { readonly [Name in keyof V]?: V[Name] | null };
-
-/**
- * Sets some fields of a record. The leader aborts if it is absent, or differs from `onlyIf`. The record is read only if a new
- * value holds an object that you built, which is checked as for `put`.
- */
-export interface Update<V> {
-  readonly set: SomeFields<V>;
-  readonly onlyIf?: SomeFields<V>;
-}
 
 /** What all collections have in common: a share, and a prefix in it. A collection holds no data, and is cheap to make. */
 export abstract class SharedCollection extends Handle {
@@ -162,11 +154,26 @@ export abstract class SharedCollection extends Handle {
     return { reader: this.reader(context), collection: this.name, layout: this.layout, key };
   }
 
-  protected updateObject<V>(tx: Transaction, key: Key, { set, onlyIf = {} }: Update<V>): void {
+  protected updateObject<V, R extends keyof V>(
+    tx: Transaction,
+    key: Key,
+    update: Update<V, R>,
+  ): UpdateResult<Pick<V, R>> {
     const writer = this.writer(tx);
-    const patch = this.#patchFor(tx, key, set);
-    guardUpdate(writer, key, onlyIf, this.layout);
-    writer.write({ kind: 'patchIfPresent', key, object: patch });
+    const { set, onlyIf, code } = explaining(this.share, key, () => compile<V>(update));
+    if (code.length === 0) {
+      // A record that was read brings its stored forms, so it is not copied.
+      const patch = this.#patchFor(tx, key, update.set ?? {});
+      guardUpdate(writer, key, onlyIf, this.layout);
+      writer.write({ kind: 'patchIfPresent', key, object: patch });
+    } else {
+      const program = explaining(this.share, key, () => new Program(code, this.layout));
+      new ComputedUpdate(writer, key, this.layout, program, this.#patchFor(tx, key, set)).write(
+        onlyIf,
+        tx.results.count,
+      );
+    }
+    return update.returning?.length ? tx.results.add(this.layout) : { values: {} as Pick<V, R> };
   }
 
   #patchFor(tx: Transaction, key: Key, set: object): Uint8Array {

@@ -1,3 +1,5 @@
+import type { UpdateResult } from '../compute/results.js';
+import type { Update } from '../compute/update.js';
 import { KeyOccupiedError } from '../errors.js';
 import { NO_BYTES, readFields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
@@ -6,7 +8,7 @@ import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import type { ReadContext } from '../view/snapshot.js';
-import { SharedCollection, type Update } from './collection.js';
+import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 
 /**
@@ -69,8 +71,8 @@ export class SharedList<V> extends SharedCollection {
     return true;
   }
 
-  update(tx: Transaction, id: string, update: Update<V>): void {
-    this.updateObject(tx, this.#valueKey(id), update);
+  update<R extends keyof V = never>(tx: Transaction, id: string, update: Update<V, R>): UpdateResult<Pick<V, R>> {
+    return this.updateObject(tx, this.#valueKey(id), update);
   }
 
   ids(context: ReadContext): string[] {

@@ -1,3 +1,5 @@
+import type { UpdateResult } from '../compute/results.js';
+import type { Update } from '../compute/update.js';
 import { HawserError, KeyOccupiedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Entry, get } from '../kernel/tree.js';
@@ -8,7 +10,7 @@ import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import { Ref } from '../values/types.js';
 import type { ShareCopy } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
-import { SharedCollection, type Update } from './collection.js';
+import { SharedCollection } from './collection.js';
 import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
 import { ShareIdentity } from '../view/share-identity.js';
@@ -79,8 +81,8 @@ export class SharedMap<K, V> extends SharedCollection {
     this.deleteObject(tx, this.#encode(key));
   }
 
-  update(tx: Transaction, key: K, update: Update<V>): void {
-    this.updateObject(tx, this.#encode(key), update);
+  update<R extends keyof V = never>(tx: Transaction, key: K, update: Update<V, R>): UpdateResult<Pick<V, R>> {
+    return this.updateObject(tx, this.#encode(key), update);
   }
 
   /**

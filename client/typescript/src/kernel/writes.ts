@@ -16,11 +16,30 @@ export type Write =
   | Change
   | { kind: 'patchIfPresent'; key: Key; object: Uint8Array }
   | { kind: 'replace'; key: Key; object: Uint8Array }
+  | {
+      kind: 'compute';
+      key: Key;
+      object: Uint8Array;
+      program: Uint8Array;
+      /** Returns the patch that a leader would make of an object, or why it would deny the attempt. */
+      atLeader: (object: Uint8Array | undefined) => Uint8Array | 'falseGuard' | 'error';
+    }
   | { kind: 'append'; key: Key; object: Uint8Array }
   | { kind: 'place'; key: Key; element: Key; where: Where; anchor: Key; moveOnly: boolean }
   | { kind: 'unplace'; key: Key; element: Key };
 
-const KINDS = { put: 1, delete: 2, patch: 3, add: 4, patchIfPresent: 5, append: 6, place: 7, unplace: 8, replace: 9 };
+const KINDS = {
+  put: 1,
+  delete: 2,
+  patch: 3,
+  add: 4,
+  patchIfPresent: 5,
+  append: 6,
+  place: 7,
+  unplace: 8,
+  replace: 9,
+  compute: 10,
+};
 const PLACES = ['first', 'last', 'before', 'after'] as const;
 
 export type Where = (typeof PLACES)[number];
@@ -28,6 +47,7 @@ export type Where = (typeof PLACES)[number];
 export function writeWrite(out: Writer, write: Write): void {
   out.byte(KINDS[write.kind]).key(write.key);
   if ('object' in write) out.bytes(write.object);
+  if (write.kind === 'compute') out.bytes(write.program);
   if (write.kind === 'add') out.signed(write.delta);
   if ('element' in write) out.key(write.element);
   if (write.kind === 'place') out.byte(PLACES.indexOf(write.where)).key(write.anchor).bool(write.moveOnly);

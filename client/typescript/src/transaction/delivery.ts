@@ -1,4 +1,5 @@
 import type { Place } from '../remote/extracts.js';
+import { MAX_PROGRAMS } from '../compute/program.js';
 import { Moment } from '../connection/moment.js';
 import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { type Refused, refused } from '../outcomes.js';
@@ -61,6 +62,12 @@ export class Delivery {
     if (this.message.length > MAX_ATTEMPT_BYTES || items > MAX_ATTEMPT_ITEMS) {
       return refused('tooLarge', 'The transaction reads and writes too much. Split the work into several.');
     }
+    if (parts.flatMap((part) => part.writes).filter(({ kind }) => kind === 'compute').length > MAX_PROGRAMS) {
+      return refused(
+        'tooLarge',
+        `It has over ${MAX_PROGRAMS} computed updates. Split the work into several transactions.`,
+      );
+    }
     const large =
       parts
         .flatMap((part) => part.writes)
@@ -92,10 +99,10 @@ export class Delivery {
   }
 
   /** Takes what resolving the id has told, which is as final as a verdict. Another attempt that has committed is an adopter's, or a forgery. */
-  onResolved({ resolution, time, attempt }: Incoming<'resolved'>): void {
+  onResolved({ resolution, time, attempt, returned }: Incoming<'resolved'>): void {
     const { id, number, rank } = this.attempt;
     if (resolution === 'expired') return;
-    if (attempt === number) return this.onAnswer({ kind: 'committed', id, number, time });
+    if (attempt === number) return this.onAnswer({ kind: 'committed', id, number, time, returned });
     const reason = resolution === 'committed' ? 'idUnusable' : 'shareDeleted';
     this.onAnswer({ kind: 'denied', id, number, rank, denial: { reason, share: 0, key: '' } });
   }

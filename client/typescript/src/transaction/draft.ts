@@ -2,6 +2,7 @@ import type { Key } from '../kernel/keys.js';
 import { type Extracts, NOTHING } from '../remote/extracts.js';
 import { RemoteWriter } from '../remote/remote-writer.js';
 import type { ShareIdentity } from '../view/share-identity.js';
+import { Results } from '../compute/results.js';
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
 import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
@@ -23,6 +24,8 @@ export interface Transaction extends ReadContext {
   readonly edits: Edits;
   /** @internal */
   writer(share: string, identity?: ShareIdentity): ShareWriter;
+  /** @internal */
+  readonly results: Results;
 }
 
 /** Reads a snapshot, and remembers what was read. */
@@ -95,6 +98,7 @@ export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 export class Draft extends TrackedReads implements Transaction {
   readonly edits = new Edits();
   readonly remoteWriters: RemoteWriter[] = [];
+  readonly results = new Results();
   awaitsChange = false;
   misuse: Error | undefined;
   #isOver = false;

@@ -85,6 +85,11 @@ export class ShareWriter extends ShareReader {
     return !this.otherForms?.readsInstead && !this.#writesByKey.has(key) && !this.hasRead(key);
   }
 
+  /** Tells the same of a computed update, which also sees those that the run has left to the leader before. */
+  leavesUpdateToLeader(key: Key): boolean {
+    return this.leavesGuardToLeader(key) || (this.writesTo(key).at(-1)?.kind === 'compute' && !this.hasRead(key));
+  }
+
   /** Returns the object that the leader most likely has, without counting it as read. */
   likelyAtLeader(key: Key): Uint8Array | undefined {
     return this.otherForms?.at(this.base.id, key) ?? this.peek(key);
@@ -158,6 +163,11 @@ export class ShareWriter extends ShareReader {
       case 'patchIfPresent':
         if (this.peek(write.key)) this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
         return;
+      case 'compute': {
+        const object = write.atLeader(this.peek(write.key));
+        if (typeof object !== 'string') this.tree = applyChange(this.tree, { kind: 'patch', key: write.key, object });
+        return;
+      }
       case 'replace':
         this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
         return;

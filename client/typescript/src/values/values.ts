@@ -105,7 +105,7 @@ export const atElement = (at: Position): Position => ({
 });
 export const atKey = (at: Position): Position => ({ ...at, path: `${at.path}/`, layout: layoutOfKey(at.layout) });
 
-const isWidened = (tag: number | undefined, layout: Layout | undefined): boolean =>
+export const isWidened = (tag: number | undefined, layout: Layout | undefined): boolean =>
   tag === Tag.decimal && (layout?.kind === 'number' || layout?.kind === 'bigint');
 
 export function isStoredForm(stored: Uint8Array, layout: Layout | undefined): boolean {
@@ -205,10 +205,10 @@ function widened(value: number | bigint, decimals: Iterable<Key>, at: Position):
   );
 }
 
-const decimalOf = (value: number | bigint): Decimal => new Decimal(String(value).toUpperCase());
+export const decimalOf = (value: number | bigint): Decimal => new Decimal(String(value).toUpperCase());
 
 /** Unlike `instanceof`, this holds for objects of other realms too. */
-const isA = <T>(name: string, value: unknown): value is T =>
+export const isA = <T>(name: string, value: unknown): value is T =>
   Object.prototype.toString.call(value) === `[object ${name}]`;
 
 function writeScalar(out: Writer, value: unknown): Writer {
@@ -251,7 +251,8 @@ export const fieldsIn = (value: Uint8Array): Fields | undefined =>
   value[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
 
 /** Fields that the layout lacks are decoded too, so that they travel with every copy of their record. */
-export const decodeValue = (bytes: Uint8Array, layout?: Layout): unknown => decode(bytes, layout, '', []);
+export const decodeValue = (bytes: Uint8Array, layout?: Layout, name: Key = ''): unknown =>
+  decode(bytes, layout, name, []);
 
 /** The name and the forms are those of the nearest field and record. */
 function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms: StoredForm[]): unknown {

@@ -90,11 +90,18 @@ export type ToProcess =
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: { share: number; through: number; entries: Uint8Array }[] }
   | { kind: 'frameEnd'; view: number; probe: number }
-  | { kind: 'committed'; id: TransactionId; number: number; time: number }
+  | { kind: 'committed'; id: TransactionId; number: number; time: number; returned: Uint8Array }
   | { kind: 'denied'; id: TransactionId; number: number; rank: bigint; denial: Denial }
   | { kind: 'refused'; id: TransactionId; number: number; problem: Problem }
   | { kind: 'turnGranted'; id: TransactionId; turn: number; rank: bigint; limitMicros: number }
-  | { kind: 'resolved'; request: number; resolution: (typeof RESOLUTIONS)[number]; time: number; attempt: number }
+  | {
+      kind: 'resolved';
+      request: number;
+      resolution: (typeof RESOLUTIONS)[number];
+      time: number;
+      attempt: number;
+      returned: Uint8Array;
+    }
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; json: string }
   | { kind: 'closing' }
@@ -203,7 +210,13 @@ function readMessage(input: Reader): ToProcess {
     case 7:
       return { kind: 'frameEnd', view: input.varint(), probe: input.varint() };
     case 8:
-      return { kind: 'committed', id: readId(input), number: input.varint(), time: input.varint() };
+      return {
+        kind: 'committed',
+        id: readId(input),
+        number: input.varint(),
+        time: input.varint(),
+        returned: input.bytes(),
+      };
     case 9:
       return {
         kind: 'denied',
@@ -229,6 +242,7 @@ function readMessage(input: Reader): ToProcess {
         resolution: input.oneOf(RESOLUTIONS),
         time: input.varint(),
         attempt: input.varint(),
+        returned: input.bytes(),
       };
     case 13:
       return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list(readInt) };

@@ -1,5 +1,5 @@
 import { readdirSync, readFileSync } from 'node:fs';
-import { Hawser, Instant, type Transaction } from '@hawser/client';
+import { Hawser, Instant, type Transaction, lessThan } from '@hawser/client';
 import { renderToStaticMarkup } from 'react-dom/server';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { useCluster } from '../support/cluster.js';
@@ -122,6 +122,25 @@ test('every sample in docs/typescript.md is in this folder or in the React examp
     .join('\n');
   const samples = [...read('../../../../docs/typescript.md').matchAll(/^`{3}tsx?\n(.*?)^`{3}/gms)];
 
-  expect(samples).toHaveLength(9);
+  expect(samples).toHaveLength(10);
   for (const [, sample] of samples) expect(code).toContain(sample);
+});
+
+test('a crane is booked at the leader', async () => {
+  const hawser = await connect();
+  const share = await hawser.create('quay');
+  const cranes = share.map<{ nextFree: number; jobs: number }>('cranes');
+  await hawser.transact((tx) => cranes.put(tx, 'QC1', { nextFree: 0, jobs: 0 }));
+
+  const booked = await hawser.transact((tx) =>
+    cranes.update(tx, 'QC1', {
+      max: { nextFree: 840 },
+      add: { nextFree: 3, jobs: 1 },
+      onlyIf: { jobs: lessThan(500) },
+      returning: ['nextFree'],
+    }),
+  );
+  const end = booked.values.nextFree;
+
+  expect(end).toBe(843);
 });

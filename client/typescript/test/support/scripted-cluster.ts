@@ -114,7 +114,8 @@ export const wire = {
   netChange: (share: number, change: Change) => new Writer().byte(6).varint(share).byte(1).bytes(bytesOf(change)),
   emptyCopy: (share: number) => new Writer().byte(6).varint(share).byte(2).varint(0),
   end: (view: number, probe = 0) => new Writer().byte(7).varint(view).varint(probe),
-  committed: ({ id, number }: Named, time: number) => writeId(new Writer().byte(8), id).varint(number).varint(time),
+  committed: ({ id, number }: Named, time: number) =>
+    writeId(new Writer().byte(8), id).varint(number).varint(time).varint(0),
   refused: ({ id, number }: Named, code: number) =>
     writeId(new Writer().byte(10), id).varint(number).byte(code).string('No'),
   granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7).varint(1_000_000),

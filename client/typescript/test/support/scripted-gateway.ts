@@ -190,7 +190,8 @@ export class ScriptedGateway {
         .varint(request)
         .byte(time > 0 ? 0 : 1)
         .varint(time)
-        .varint(attempt),
+        .varint(attempt)
+        .varint(0),
     );
   }
 
@@ -253,13 +254,13 @@ export class ScriptedGateway {
   }
 
   commit(id: TransactionId, time: number, attempt = 1): Promise<void> {
-    return this.#say(writeId(new Writer().byte(8), id).varint(attempt).varint(time));
+    return this.#say(writeId(new Writer().byte(8), id).varint(attempt).varint(time).varint(0));
   }
 
   /** Commits them all, and ends the frame that holds them, in one packet. */
   commitAll(ids: readonly TransactionId[], time: number): Promise<void> {
     const out = new Writer();
-    for (const id of ids) writeId(out.byte(8), id).varint(1).varint(time);
+    for (const id of ids) writeId(out.byte(8), id).varint(1).varint(time).varint(0);
     return this.#say(out.byte(7).varint(time).varint(0));
   }
 

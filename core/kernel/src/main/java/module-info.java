@@ -4,6 +4,7 @@ module dev.hawser.kernel {
 
     exports dev.hawser.kernel.bytes;
     exports dev.hawser.kernel.commit;
+    exports dev.hawser.kernel.compute;
     exports dev.hawser.kernel.history;
     exports dev.hawser.kernel.keys;
     exports dev.hawser.kernel.lookup;

@@ -1,9 +1,19 @@
 package dev.hawser;
 
+import java.util.List;
+
 /** What {@link Hawser#resolve} found out. The first two answers are final, and every process gets the same one. */
 public sealed interface Resolution {
-    /** It committed its writes, at this time. */
-    record Committed(long time) implements Resolution {}
+    /**
+     * It committed its writes, at this time.
+     *
+     * @param results one for each update that was {@linkplain Update#returning returning} values, in the order in which the body made them
+     */
+    record Committed(long time, List<UpdateResult> results) implements Resolution {
+        public Committed(long time) {
+            this(time, List.of());
+        }
+    }
 
     /**
      * It has changed nothing, and now never will, so running the work again is safe. This says no more than that: it may have

@@ -51,8 +51,8 @@ public interface SharedList<V> extends SharedCollection {
      */
     boolean overwrite(Transaction tx, String id, V value);
 
-    /** Sets some fields of an element's value, as {@link SharedMap#update} does. Blind. */
-    void update(Transaction tx, String id, Update update);
+    /** Sets or computes some fields of an element's value, as {@link SharedMap#update} does. Blind. */
+    UpdateResult update(Transaction tx, String id, Update update);
 
     /** Returns the ids in list order. Reads the order, but no value. */
     List<String> ids(ReadContext context);

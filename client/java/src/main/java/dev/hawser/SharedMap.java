@@ -49,12 +49,14 @@ public interface SharedMap<K, V> extends SharedCollection {
     void delete(Transaction tx, K key);
 
     /**
-     * Sets some fields of a record, as {@link #put} would, and blindly where that is blind. If the object is absent or a guard does not hold when the leader orders the
+     * Sets or computes some fields of a record, as {@link #put} would, and blindly where that is blind. If the object is absent or a guard does not hold when the leader orders the
      * commit, the transaction is aborted as {@link AbortReason#GUARD_FAILED}.
      *
+     * @return the fields that the update is returning, to be read after the commit
      * @throws MappingException if the record has no such field, or a value is of the wrong type
+     * @throws ArithmeticException if a computed value overflows
      */
-    void update(Transaction tx, K key, Update update);
+    UpdateResult update(Transaction tx, K key, Update update);
 
     /**
      * Moves an object byte for byte to a key of this or another map, in any open share. Reads both

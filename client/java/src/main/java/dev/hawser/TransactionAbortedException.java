@@ -12,7 +12,8 @@ public final class TransactionAbortedException extends HawserException {
 
     TransactionAbortedException(TransactionId id, AbortReason reason, int attempts, @Nullable Conflict conflict) {
         super("Transaction " + id + " was aborted in attempt " + attempts + ": " + reason
-                + (conflict == null ? "" : " " + conflict));
+                + (conflict == null ? "" : " " + conflict)
+                + (conflict != null && reason == AbortReason.CONFLICT ? ". " + Conflict.ADVICE : ""));
         this.id = id;
         this.reason = reason;
         this.conflict = conflict;

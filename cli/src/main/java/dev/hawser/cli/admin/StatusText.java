@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.Conflict;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
@@ -43,6 +44,7 @@ final class StatusText {
                 + steps(status)
                 + inDoubt(status)
                 + hottest(status)
+                + (status.hottest().isEmpty() ? "" : Conflict.ADVICE + "\n")
                 + slowHolders(status)
                 + slowest(status)
                 + history(status.history());

@@ -10,6 +10,7 @@ import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
+import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
@@ -269,7 +270,7 @@ final class Questions {
 
     private static Resolution toResolution(ToProcess.Resolved reply) {
         return switch (reply.resolution()) {
-            case COMMITTED -> new Resolution.Committed(reply.time());
+            case COMMITTED -> new Resolution.Committed(reply.time(), ReturnedFields.allIn(reply.returned()));
             case NOTHING_WRITTEN -> new Resolution.NothingWritten();
             case EXPIRED -> new Resolution.Expired();
         };

@@ -70,6 +70,11 @@ public final class BenchCommand implements Callable<Integer> {
             description = "The client processes of moves (1). Each is a JVM of its own, with all shares open.")
     private @Nullable Integer clients;
 
+    @Option(
+            names = "--computed",
+            description = "In storm, send updates that the leader computes and that return a value.")
+    private boolean computed;
+
     @Option(names = "--rate", paramLabel = "F", description = "Multiplies every rate of peak.")
     private double rate = 1;
 
@@ -218,6 +223,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(clients == null || kind == Plan.Kind.MOVES, "--clients is for moves. Give other workloads --writers");
         require(chosenClients >= 1 && chosenClients <= MAX_CLIENTS, "--clients must be from 1 to " + MAX_CLIENTS);
         require(clients == null || jvms == 0, "--clients gives each process a JVM of its own, so leave out --jvms");
+        require(!computed || kind == Plan.Kind.STORM, "--computed is for storm");
         require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
         require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
         require(remote.parts() == 1 || (!isLocal && remote.run != null), "--part needs --connect and --run");
@@ -246,7 +252,8 @@ public final class BenchCommand implements Callable<Integer> {
                         (int) duration.toSeconds(),
                         fault,
                         remote.parts())
-                .withClients(chosenClients);
+                .withClients(chosenClients)
+                .withComputed(computed);
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");

@@ -60,7 +60,14 @@ class BenchCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"peak --fault reconnect", "moves", "storm --fault pause-consoles", "schedule"})
+    @ValueSource(
+            strings = {
+                "peak --fault reconnect",
+                "moves",
+                "storm --fault pause-consoles",
+                "storm --computed --fault reconnect",
+                "schedule"
+            })
     void aWorkloadRunsWithoutViolation(String workload) throws IOException {
         int status = bench(workload + TINY + " --connect " + cluster.addresses() + " --json " + folder.resolve("json"));
 
@@ -176,7 +183,7 @@ class BenchCommandTest {
     void aCommitThatIsUndoneBehindTheWritersBacksFailsTheRun() throws OutcomeUnknownException {
         try (Hawser vandal = Hawser.connect(cluster.addresses())) {
             SharedMap<String, Note> notes = Holdings.of(
-                            vandal.create(new Storm("undone", 1).shares().get(0)))
+                            vandal.create(new Storm("undone", 1, false).shares().get(0)))
                     .notes();
             CompletableFuture<Integer> status = CompletableFuture.supplyAsync(
                     () -> bench("storm" + TINY + " --connect " + cluster.addresses() + " --run undone"));

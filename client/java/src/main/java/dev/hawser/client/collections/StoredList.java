@@ -4,6 +4,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.SharedList;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import dev.hawser.UpdateResult;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
@@ -90,8 +91,8 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     }
 
     @Override
-    public void update(Transaction tx, String id, Update update) {
-        mapper.update(writer(tx), keys.keyOf(id), update);
+    public UpdateResult update(Transaction tx, String id, Update update) {
+        return mapper.update(writer(tx), keys.keyOf(id), update);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.hawser.Ref;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import dev.hawser.UpdateResult;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.Raw;
@@ -73,8 +74,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     }
 
     @Override
-    public void update(Transaction tx, K key, Update update) {
-        mapper.update(writer(tx), store(key), update);
+    public UpdateResult update(Transaction tx, K key, Update update) {
+        return mapper.update(writer(tx), store(key), update);
     }
 
     @Override

@@ -1,11 +1,26 @@
 package dev.hawser.client.raw;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds what the layer above remembers for one run of a transaction, across all its shares. For one thread. */
 public final class RunScope {
     private @Nullable Object held;
+    private List<ReturnedFields> results = List.of();
+
+    /** Returns the results of the run's updates that return values, in the order of those. */
+    public List<ReturnedFields> results() {
+        return results;
+    }
+
+    public ReturnedFields addResult() {
+        var result = new ReturnedFields(null);
+        results = results.isEmpty() ? new ArrayList<>(1) : results;
+        results.add(result);
+        return result;
+    }
 
     /** Returns what it holds, which is made on first use. */
     public <T> T get(Class<T> type, Supplier<T> maker) {

@@ -188,8 +188,13 @@ public final class ShareWriter implements ShareReader {
     /** Adds a guard that stands for a condition on the object as the program reads it. Should the leader deny it, the condition decides. */
     public void guard(Guard guard, Predicate<byte[]> condition) {
         guard(guard);
+        addCondition(guard.key(), condition);
+    }
+
+    /** Adds to what decides whether a denial on the key is a false guard. */
+    public void addCondition(Key key, Predicate<byte[]> condition) {
         conditions = conditions.isEmpty() ? new HashMap<>() : conditions;
-        conditions.put(guard.key(), condition);
+        conditions.merge(key, condition, (earlier, later) -> later.and(earlier));
     }
 
     /** Has the leader deny the attempt with the key's object, for a condition of which no stored form is known to be true. */
@@ -224,6 +229,14 @@ public final class ShareWriter implements ShareReader {
     /** Tells whether a condition on the key is left to the leader, which sees the object as it is before this run's writes. */
     public boolean leavesGuardToLeader(Key key) {
         return !otherForms.equals(OtherForms.READ_INSTEAD) && !hasWritten(key) && !hasRead(key);
+    }
+
+    /** Tells the same of a computed update, which also sees those that the run has left to the leader before. */
+    public boolean leavesUpdateToLeader(Key key) {
+        List<Write> earlier = writesTo(key);
+        return earlier.isEmpty()
+                ? leavesGuardToLeader(key)
+                : earlier.get(earlier.size() - 1) instanceof Write.Compute && !hasRead(key);
     }
 
     /** Returns the object that the leader most likely has, without counting it as read. */

@@ -48,7 +48,8 @@ final class Deletion {
         switch (answer.resolution()) {
             case COMMITTED -> {
                 if (answer.attempt() == refusal.attempt()) {
-                    call.onCommitted(new ToProcess.Committed(call.id, answer.attempt(), answer.time()));
+                    call.onCommitted(
+                            new ToProcess.Committed(call.id, answer.attempt(), answer.time(), answer.returned()));
                 } else if (attempts.onDenied(refusal.attempt())) {
                     call.end(call.diagnosis.denied(Denial.Reason.ID_UNUSABLE, call.submission(), null));
                 }

@@ -126,8 +126,8 @@ final class Diagnosis {
         return refusedFor(
                 retryAfterMicros,
                 RefusalReason.OVERLOADED,
-                "Transactions on %s in share '%s' are started faster than they can take turns."
-                        .formatted(CollectionKey.describe(contested.key), contested.share.name()));
+                "Transactions on %s in share '%s' are started faster than they can take turns. %s"
+                        .formatted(CollectionKey.describe(contested.key), contested.share.name(), Conflict.ADVICE));
     }
 
     /** Refuses a call that needs a longer turn than it may have. */

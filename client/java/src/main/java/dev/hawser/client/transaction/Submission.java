@@ -2,6 +2,7 @@ package dev.hawser.client.transaction;
 
 import dev.hawser.RefusalReason;
 import dev.hawser.client.raw.OtherForms;
+import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -11,6 +12,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Fields;
@@ -38,6 +40,7 @@ final class Submission {
 
     final Attempt attempt;
     final byte[] message;
+    final List<ReturnedFields> results;
 
     // The loop asks for these two often, and would else wait for memory that another core wrote.
     final int bytes;
@@ -68,6 +71,8 @@ final class Submission {
     /** Whether it has a guard that is false if its reads are current. */
     private boolean hasFalseGuard;
 
+    private int computedUpdates;
+
     /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
     Submission(
             Draft draft,
@@ -79,6 +84,7 @@ final class Submission {
             Acknowledgement acknowledgement) {
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
+        results = draft.scope().results();
         List<Part> parts = new ArrayList<>(touches.size());
         long fieldBytes = 0;
         for (Draft.Touch touch : touches) {
@@ -254,10 +260,16 @@ final class Submission {
     }
 
     /** Catches here what a gateway would end the whole session for, and returns the size of the fields written. */
-    private static long check(ShareHandle share, Part part) {
+    private long check(ShareHandle share, Part part) {
         long fieldBytes = 0;
         for (Write write : part.writes()) {
             fieldBytes += write.fieldBytes();
+            if (write instanceof Write.Compute && ++computedUpdates > Program.MAX_PER_ATTEMPT) {
+                throw new Unsendable(
+                        RefusalReason.TOO_LARGE,
+                        "It has over %,d computed updates. Split the work into several transactions."
+                                .formatted(Program.MAX_PER_ATTEMPT));
+            }
             if (write.fieldBytes() > Fields.MAX_OBJECT_BYTES) {
                 throw new Unsendable(
                         RefusalReason.TOO_LARGE,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.EntryChange;
+import dev.hawser.Expression;
 import dev.hawser.Hawser;
 import dev.hawser.Identity;
 import dev.hawser.InDoubtException;
@@ -23,12 +24,14 @@ import dev.hawser.Subscription;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
+import dev.hawser.UpdateResult;
 import dev.hawser.testkit.TestCluster;
 import dev.hawser.testkit.guide.Container.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -214,6 +217,39 @@ class SamplesTest {
 
         assertThat(schedule.ids(hawser.snapshot())).containsExactly("job-8");
         assertThat(yard.require(hawser.snapshot(), "A-12").status()).isEqualTo(Status.ON_CRANE);
+    }
+
+    @Test
+    void aCraneIsBookedBothWays() throws Exception {
+        Instant wanted = Instant.parse("2027-01-08T14:00:00Z");
+        Duration lift = Duration.ofMinutes(3);
+        record Crane(Instant nextFree, int jobs) {}
+
+        SharedMap<String, Crane> cranes = share.map("cranes", Crane.class);
+        hawser.run(tx -> cranes.put(tx, "QC1", new Crane(Instant.EPOCH, 0)));
+
+        Instant firstEnd = hawser.transact(tx -> {
+            Crane crane = cranes.require(tx, "QC1");
+            if (crane.jobs() >= 500) {
+                throw new IllegalStateException("QC1 is full");
+            }
+            Instant end = (crane.nextFree().isAfter(wanted) ? crane.nextFree() : wanted).plus(lift);
+            cranes.put(tx, "QC1", new Crane(end, crane.jobs() + 1));
+            return end;
+        });
+
+        Update booking = Update.max("nextFree", wanted)
+                .andAdd("nextFree", lift)
+                .andAdd("jobs", 1)
+                .onlyIf(Expression.field("jobs").lessThan(500))
+                .returning("nextFree");
+
+        UpdateResult booked = hawser.transact(tx -> cranes.update(tx, "QC1", booking));
+        Instant secondEnd = booked.getInstant("nextFree");
+
+        assertThat(firstEnd).isEqualTo("2027-01-08T14:03:00Z");
+        assertThat(secondEnd).isEqualTo("2027-01-08T14:06:00Z");
+        assertThat(cranes.get(hawser.snapshot(), "QC1")).isEqualTo(new Crane(secondEnd, 2));
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.EncodedList;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.ChangeCursor;
@@ -26,6 +27,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     private static final int CHANGES_AN_ORDER = 4;
     private static final int DOES_MORE_THAN_DELETE = 8;
     private static final int GUARDS = 16;
+    private static final int COMPUTES = 32;
 
     /** A part's row has its share, its traits, and where it starts. */
     private static final int ROW_LENGTH = 3;
@@ -113,6 +115,10 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         return (traits(part) & CHANGES_AN_ORDER) != 0;
     }
 
+    public boolean computes(int part) {
+        return (traits(part) & COMPUTES) != 0;
+    }
+
     public boolean writeNothing() {
         return (traitsOfAll & WRITES) == 0;
     }
@@ -140,6 +146,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         private static final Write.Where[] WHERES = Write.Where.values();
 
         private final ByteReader in;
+        private int programs;
         int payloadBytes;
 
         Walk(ByteReader in) {
@@ -196,6 +203,15 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
                 case ChangeCursor.DELETE -> traits = 0;
                 case ChangeCursor.PATCH, Write.PATCH_IF_PRESENT, Write.REPLACE -> fields(true);
                 case ChangeCursor.ADD -> in.readSigned();
+                case Write.COMPUTE -> {
+                    fields(true);
+                    byte[] program = in.readBytes();
+                    ByteReader.require(
+                            ++programs <= Program.MAX_PER_ATTEMPT, "an attempt has too many computed updates");
+                    Program.decode(program);
+                    payloadBytes += program.length;
+                    traits |= COMPUTES;
+                }
                 case Write.APPEND -> {
                     fields(false);
                     traits |= CHANGES_AN_ORDER;

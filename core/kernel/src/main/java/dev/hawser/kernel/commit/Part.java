@@ -2,6 +2,7 @@ package dev.hawser.kernel.commit;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
@@ -81,6 +82,9 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
             Fields.check(patch.fields(), true);
         } else if (write instanceof Write.Replace replace) {
             Fields.check(replace.fields(), true);
+        } else if (write instanceof Write.Compute update) {
+            Fields.check(update.fields(), true);
+            Program.decode(update.program());
         } else if (write instanceof Write.Place place) {
             keyBytes += Math.max(place.element().length(), place.anchor().length());
         } else if (write instanceof Write.Unplace unplace) {

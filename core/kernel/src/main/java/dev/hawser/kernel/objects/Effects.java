@@ -1,8 +1,11 @@
 package dev.hawser.kernel.objects;
 
+import dev.hawser.kernel.compute.ComputeException;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the writes that one commit makes to one share into changes, in order. */
 public final class Effects {
@@ -22,14 +25,9 @@ public final class Effects {
     }
 
     public void apply(Write write) {
-        if (write instanceof Change change) {
+        Change change = write instanceof Change outright ? outright : changeOfNamedKey(write, workspace::get);
+        if (change != null) {
             workspace.apply(change);
-        } else if (write instanceof Write.PatchIfPresent patch) {
-            if (workspace.get(patch.key()) != null) {
-                workspace.apply(new Change.Patch(patch.key(), patch.fields()));
-            }
-        } else if (write instanceof Write.Replace replace) {
-            workspace.apply(new Change.Patch(replace.key(), replace.fields()));
         } else if (write instanceof Write.Append append) {
             workspace.apply(new Change.Put(nextAppendKey(append.key()), append.object()));
         } else if (write instanceof Write.Place place) {
@@ -37,6 +35,25 @@ public final class Effects {
         } else if (write instanceof Write.Unplace unplace) {
             new ListOrder(unplace.key()).unplace(workspace, unplace.element());
         }
+    }
+
+    /** Returns what a write does to the key that it names, or null if nothing. */
+    public static @Nullable Change changeOfNamedKey(Write write, Function<Key, byte @Nullable []> objects) {
+        if (write instanceof Write.PatchIfPresent patch) {
+            return objects.apply(patch.key()) == null ? null : new Change.Patch(patch.key(), patch.fields());
+        } else if (write instanceof Write.Replace replace) {
+            return new Change.Patch(replace.key(), replace.fields());
+        } else if (write instanceof Write.Compute update) {
+            byte[] object = objects.apply(update.key());
+            try {
+                return object == null ? null : update.patchOf(object);
+            } catch (ComputeException noResult) {
+                // This is a preview or a rehearsal of an attempt that will be denied. A rehearsal must still count the
+                // cost.
+                return new Change.Patch(update.key(), update.fields());
+            }
+        }
+        return write instanceof Change change ? change : null;
     }
 
     /** Returns the keys where an append may land if it commits after the time. */

@@ -3,6 +3,7 @@ package dev.hawser.kernel.objects;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * on the state that they meet at commit, where {@link Effects} turns them into changes, so they need no read.
  */
 public sealed interface Write
-        permits Change, Write.PatchIfPresent, Write.Replace, Write.Append, Write.Place, Write.Unplace {
+        permits Change, Write.PatchIfPresent, Write.Replace, Write.Compute, Write.Append, Write.Place, Write.Unplace {
     // These tags go on from those of the changes, which are in ChangeCursor.
     int PATCH_IF_PRESENT = 5;
     int APPEND = 6;
     int PLACE = 7;
     int UNPLACE = 8;
     int REPLACE = 9;
+    int COMPUTE = 10;
 
     /** Returns the key written, or the prefix of the queue or list. */
     Key key();
@@ -30,7 +32,10 @@ public sealed interface Write
     }
 
     default boolean isPatch() {
-        return this instanceof Change.Patch || this instanceof PatchIfPresent || this instanceof Replace;
+        return this instanceof Change.Patch
+                || this instanceof PatchIfPresent
+                || this instanceof Replace
+                || this instanceof Compute;
     }
 
     /** Returns the size of the object or patch that it carries, or 0. */
@@ -43,6 +48,8 @@ public sealed interface Write
             return patch.fields().length;
         } else if (this instanceof Replace replace) {
             return replace.fields().length;
+        } else if (this instanceof Compute update) {
+            return update.fields().length + update.program().length;
         }
         return this instanceof Append append ? append.object().length : 0;
     }
@@ -70,6 +77,24 @@ public sealed interface Write
         public void write(ByteWriter out) {
             key.write(out.writeByte(REPLACE));
             out.writeBytes(fields);
+        }
+    }
+
+    /** Patches an object with what an encoded {@link Program} makes of it, and then with the fields. A leader logs only the resulting patch. */
+    record Compute(Key key, byte[] fields, byte[] program) implements Write {
+        public Change.Patch patchFor(Program.Result result) {
+            return new Change.Patch(key, fields.length == 0 ? result.patch() : Fields.combine(result.patch(), fields));
+        }
+
+        /** Evaluates it on an object, or throws what {@link Program#run} does. */
+        public Change.Patch patchOf(byte @Nullable [] object) {
+            return patchFor(Program.decode(program).run(object));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(COMPUTE));
+            out.writeBytes(fields).writeBytes(program);
         }
     }
 
@@ -129,6 +154,7 @@ public sealed interface Write
             case PLACE -> new Place(key, Key.read(in), in.readEnum(Where.values()), Key.read(in), in.readBoolean());
             case UNPLACE -> new Unplace(key, Key.read(in));
             case REPLACE -> new Replace(key, in.readBytes());
+            case COMPUTE -> new Compute(key, in.readBytes(), in.readBytes());
             default -> throw new MalformedException("unknown kind of write " + kind);
         };
     }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.keys.Key;
@@ -190,11 +191,15 @@ public sealed interface ToProcess extends Message {
     }
 
     /** The attempt is durable, or if it wrote nothing, valid. A frame that holds it follows as soon as it can. */
-    record Committed(TxId id, int attempt, long time) implements ToProcess {
+    record Committed(TxId id, int attempt, long time, Returned returned) implements ToProcess {
+        public Committed(TxId id, int attempt, long time) {
+            this(id, attempt, time, Returned.NONE);
+        }
+
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(8));
-            out.writeVarint(attempt).writeVarint(time);
+            returned.write(out.writeVarint(attempt).writeVarint(time));
         }
     }
 
@@ -231,7 +236,12 @@ public sealed interface ToProcess extends Message {
     }
 
     /** Answers {@code Resolve}. The time and the number are those of the attempt that committed, or 0. The number is also 0 if that is not the attempt that was asked about. */
-    record Resolved(int request, Resolution resolution, long time, int attempt) implements ToProcess {
+    record Resolved(int request, Resolution resolution, long time, int attempt, Returned returned)
+            implements ToProcess {
+        public Resolved(int request, Resolution resolution, long time, int attempt) {
+            this(request, resolution, time, attempt, Returned.NONE);
+        }
+
         @Override
         public void write(ByteWriter out) {
             out.writeByte(12)
@@ -239,6 +249,7 @@ public sealed interface ToProcess extends Message {
                     .writeEnum(resolution)
                     .writeVarint(time)
                     .writeVarint(attempt);
+            returned.write(out);
         }
     }
 
@@ -472,7 +483,7 @@ public sealed interface ToProcess extends Message {
             case 61 -> new OutOfTouch(in.readList(ByteReader::readString));
             case 62 -> new HoldBack();
             case 7 -> new FrameEnd(in.readVarint(), in.readVarint());
-            case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint());
+            case 8 -> new Committed(TxId.read(in), in.readInt(), in.readVarint(), Returned.read(in));
             case 9 ->
                 new Denied(
                         TxId.read(in),
@@ -481,7 +492,13 @@ public sealed interface ToProcess extends Message {
                         Denial.read(in).readFound(in));
             case 10 -> new Refused(TxId.read(in), in.readInt(), Problem.read(in));
             case 11 -> new TurnGranted(TxId.read(in), in.readInt(), in.readVarint(), in.readVarint());
-            case 12 -> new Resolved(in.readInt(), in.readEnum(Resolution.values()), in.readVarint(), in.readInt());
+            case 12 ->
+                new Resolved(
+                        in.readInt(),
+                        in.readEnum(Resolution.values()),
+                        in.readVarint(),
+                        in.readInt(),
+                        Returned.read(in));
             case 13 -> new Pulse(in.readVarint(), in.readVarint(), in.readList(ByteReader::readInt));
             case 14 -> new AdminReply(in.readInt(), in.readString());
             case 15 -> new Gateways(in.readList(ByteReader::readString));

@@ -12,6 +12,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
@@ -225,7 +226,7 @@ class WireVectorsTest {
         messages.put("holdBack", new ToProcess.HoldBack());
         messages.put("askReceipt", new ToProcess.AskReceipt());
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));
-        messages.put("committed", new ToProcess.Committed(ID, 2, TIME));
+        messages.put("committed", new ToProcess.Committed(ID, 2, TIME, Returned.of(new TreeMap<>(Map.of(1, OBJECT)))));
         messages.put("denied", new ToProcess.Denied(ID, 2, 900, new Denial(Denial.Reason.IMPOSSIBLE_TIME, 7, KEY)));
         var guard = new Denial(Denial.Reason.GUARD_FAILED, 7, KEY);
         messages.put("deniedGuard", new ToProcess.Denied(ID, 2, 900, guard));

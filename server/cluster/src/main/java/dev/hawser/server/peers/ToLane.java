@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
@@ -63,14 +64,27 @@ public sealed interface ToLane extends Message {
      * @param mostGroups from group 1: a group with a higher number, unless the cluster was founded with it, will take the id only with the vote of group 1
      * @param storeSet as in {@link Voted}
      */
-    record Fenced(Question question, int group, Finding finding, long time, int attempt, int mostGroups, int storeSet)
+    record Fenced(
+            Question question,
+            int group,
+            Finding finding,
+            long time,
+            int attempt,
+            int mostGroups,
+            int storeSet,
+            Returned returned)
             implements ToLane {
+        public Fenced(
+                Question question, int group, Finding finding, long time, int attempt, int mostGroups, int storeSet) {
+            this(question, group, finding, time, attempt, mostGroups, storeSet, Returned.NONE);
+        }
+
         public Fenced(TxId id, int group, Finding finding, long time, int attempt) {
             this(Question.about(id), group, finding, time, attempt, 0, 0);
         }
 
         public Fenced withStoreSet(int version) {
-            return new Fenced(question, group, finding, time, attempt, mostGroups, version);
+            return new Fenced(question, group, finding, time, attempt, mostGroups, version, returned);
         }
 
         @Override
@@ -82,6 +96,7 @@ public sealed interface ToLane extends Message {
                     .writeVarint(attempt)
                     .writeVarint(mostGroups)
                     .writeVarint(storeSet);
+            returned.write(out);
         }
     }
 
@@ -212,7 +227,8 @@ public sealed interface ToLane extends Message {
                         in.readVarint(),
                         in.readInt(),
                         in.readInt(),
-                        in.readInt());
+                        in.readInt(),
+                        Returned.read(in));
             case 110 -> new Commits(in.readInt(), in.readInt(), in.readSlice());
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));

@@ -2,6 +2,7 @@ package dev.hawser.server.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.wire.ToProcess.Resolution;
 import dev.hawser.server.peers.ToLane;
 import java.util.Collections;
@@ -33,7 +34,11 @@ public final class Findings {
     private @Nullable Outcome known;
 
     /** The outcome of an id. The time and the number are those of the attempt that committed, or 0. The number is also 0 if that is not the attempt that was asked about. */
-    public record Outcome(Resolution resolution, long time, int attempt) {}
+    public record Outcome(Resolution resolution, long time, int attempt, Returned returned) {
+        public Outcome(Resolution resolution, long time, int attempt) {
+            this(resolution, time, attempt, Returned.NONE);
+        }
+    }
 
     /**
      * Starts with no findings.
@@ -55,7 +60,7 @@ public final class Findings {
         }
         if (fenced.finding() == ToLane.Finding.COMMITTED) {
             invariant(fenced.time() > 0, "group %s reports a commit without a time", fenced.group());
-            known = new Outcome(Resolution.COMMITTED, fenced.time(), fenced.attempt());
+            known = new Outcome(Resolution.COMMITTED, fenced.time(), fenced.attempt(), fenced.returned());
         } else if (fenced.finding() == ToLane.Finding.TAKEN) {
             // Only an adopter hears this, and to it any answer but "nothing written" is a no.
             known = new Outcome(Resolution.EXPIRED, 0, 0);

@@ -2,6 +2,7 @@ package dev.hawser.server.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.server.peers.Vote;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,9 +24,11 @@ public final class Tally {
     private long highestProposal;
     private long commitTime;
     private boolean denied;
+    private Returned returned = Returned.NONE;
 
     /** Counts a group's vote. Repeats do no harm. */
     public void add(int group, Vote vote) {
+        returned = returned.plus(vote.returned());
         if (vote instanceof Vote.Yes yes) {
             if (!yeses.contains(group)) {
                 yeses.add(group);
@@ -37,6 +40,11 @@ public final class Tally {
         } else {
             denied = true;
         }
+    }
+
+    /** Returns the values that the votes have brought. Each group logs all of them with the commit, so any one can repeat them. */
+    public Returned returned() {
+        return returned;
     }
 
     /** Returns the groups that have voted yes. */

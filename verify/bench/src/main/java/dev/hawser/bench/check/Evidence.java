@@ -8,6 +8,8 @@ import java.util.TreeSet;
 
 /** What can be judged only once all parts of a run are put together. Any thread may use it. */
 public final class Evidence {
+    public final Answers answers = new Answers();
+
     private final Map<Integer, Set<Long>> digestsByShare = new TreeMap<>();
     private final Map<Integer, Long> appliedByShare = new TreeMap<>();
     private final Map<Integer, Long> growthByShare = new TreeMap<>();
@@ -41,6 +43,7 @@ public final class Evidence {
         other.digestsByShare.forEach((share, digests) -> digests.forEach(digest -> onFinalCopy(share, digest)));
         other.appliedByShare.forEach(this::onApplied);
         growthByShare.putAll(other.growthByShare);
+        answers.add(other.answers);
         unaccountableShares.addAll(other.unaccountableShares);
     }
 
@@ -50,6 +53,7 @@ public final class Evidence {
                 violations.report("the copies of share " + share + " ended in " + digests.size() + " different states");
             }
         });
+        answers.judge(growthByShare.getOrDefault(0, 0L), violations);
         if (growthByShare.isEmpty()) {
             violations.report("the data was not audited at the end");
         }

@@ -9,6 +9,7 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.TransactionStage;
+import dev.hawser.UpdateResult;
 import dev.hawser.bench.measure.Bucket;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.Gaps;
@@ -19,6 +20,7 @@ import dev.hawser.bench.measure.StageTimes;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.bench.workload.Job;
+import dev.hawser.bench.workload.Note;
 import dev.hawser.bench.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +73,7 @@ final class Sender {
         this.traffic = traffic;
         this.measurements = measurements;
         this.sightings = sightings;
+        sightings.measureFrom(timetable.measureNanos());
         this.commitGaps = new Gaps(timetable);
         this.appliedByShare = new AtomicLongArray(workload.shares().size());
     }
@@ -114,6 +117,7 @@ final class Sender {
             }
         }
         measurements.note(Figure.MAX_WAIT_MILLIS, longestWaitNanos.get() / 1e6);
+        measurements.note(Figure.MAX_BEHIND_MILLIS, sightings.mostBehindNanos() / 1e6);
         measurements.note(Figure.COMMIT_STALL_MILLIS, commitGaps.longestMillis());
     }
 
@@ -128,6 +132,7 @@ final class Sender {
         private volatile long durableNanos;
         private volatile long outcomeNanos;
         private volatile boolean metDoubt;
+        private volatile List<UpdateResult> resolvedResults = List.of();
 
         Flight(Actor actor, Job job, long startNanos, Consumer<Boolean> whenSettled) {
             this.actor = actor;
@@ -262,6 +267,9 @@ final class Sender {
             actor.hawser().resolveAsync(id).whenComplete((resolution, failure) -> {
                 if (resolution instanceof Resolution.Committed || resolution instanceof Resolution.NothingWritten) {
                     measurements.note(Figure.RESOLVED_UNKNOWNS, 1);
+                    if (resolution instanceof Resolution.Committed committed) {
+                        resolvedResults = committed.results();
+                    }
                     settle(resolution instanceof Resolution.Committed);
                 } else if (resolution instanceof Resolution.Expired) {
                     measurements.violations.report("the outcome of " + id + " expired during the run");
@@ -275,6 +283,11 @@ final class Sender {
         private void settle(boolean applied) {
             if (applied) {
                 job.growth().accept(appliedByShare::addAndGet);
+                if (job.answer() != null) {
+                    long tally = (resolvedResults.isEmpty() ? job.answer().get() : resolvedResults.get(0))
+                            .getLong(Note.TALLY);
+                    job.growth().accept((share, amount) -> measurements.evidence.answers.onAnswer(amount, tally));
+                }
             }
             long waitedUntilNanos = applied ? lastAttemptNanos : outcomeNanos;
             if (workload.wantsHotObject(job) && timetable.measures(waitedUntilNanos)) {

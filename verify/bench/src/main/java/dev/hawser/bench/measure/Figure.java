@@ -10,6 +10,8 @@ public enum Figure {
     SERVER_END_BYTES(Merge.SUM),
     HOT_LEADER(Merge.MAX),
     MAX_WAIT_MILLIS(Merge.MAX),
+    /** The longest time from a commit's confirmation until another process had it. */
+    MAX_BEHIND_MILLIS(Merge.MAX),
     COMMIT_STALL_MILLIS(Merge.MAX),
     VIEW_STALL_MILLIS(Merge.MAX),
     SAMPLED_VIEWS(Merge.SUM),

@@ -29,6 +29,8 @@ public final class Sightings {
     private final Map<Integer, List<Integer>> watchersByShare = new HashMap<>();
     private final Queue<Awaited> arrivals = new ConcurrentLinkedQueue<>();
     private final List<Awaited> awaited = new ArrayList<>();
+    private long measuredFromNanos = Long.MAX_VALUE;
+    private long mostBehindNanos;
 
     /** Finds the watchers, all of which must have posted a view by now. */
     public Sightings(ViewBoard board, Workload workload) {
@@ -78,10 +80,22 @@ public final class Sightings {
         return awaited.isEmpty();
     }
 
+    public synchronized void measureFrom(long nanos) {
+        measuredFromNanos = nanos;
+    }
+
+    /** Returns the longest that a watcher has lacked a commit which was confirmed in the measured time. */
+    public synchronized long mostBehindNanos() {
+        return mostBehindNanos;
+    }
+
     private boolean record(Awaited commit, long nowNanos) {
         OptionalLong seen = board.firstSeenNanos(commit.watcher, commit.time);
         if (seen.isEmpty() && nowNanos - commit.confirmedNanos < PATIENCE_NANOS) {
             return false;
+        }
+        if (commit.confirmedNanos >= measuredFromNanos) {
+            mostBehindNanos = Math.max(mostBehindNanos, seen.orElse(nowNanos) - commit.confirmedNanos);
         }
         if (commit.stage != null && seen.isPresent()) {
             commit.stage.record(Math.max(0, seen.getAsLong() - commit.confirmedNanos));

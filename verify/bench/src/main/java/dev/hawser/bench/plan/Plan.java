@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param rate multiplies every open-loop rate
  * @param afterSeconds how long the load goes on after the measured time, for faults that are caused from outside
  * @param clients how many processes {@code moves} has
+ * @param computed whether the leader computes the changes of {@code storm}
  */
 public record Plan(
         String run,
@@ -35,7 +36,8 @@ public record Plan(
         @Nullable Fault fault,
         int parts,
         int afterSeconds,
-        int clients) {
+        int clients,
+        boolean computed) {
     private static final int ONE_PAUSED_CONSOLE_IN = 20;
 
     /** Makes the plan of a run whose load ends with the measured time. */
@@ -49,7 +51,7 @@ public record Plan(
             int durationSeconds,
             @Nullable Fault fault,
             int parts) {
-        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0, 1);
+        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0, 1, false);
     }
 
     /** The reference workloads. */
@@ -100,29 +102,79 @@ public record Plan(
 
     /** Returns the plan of a run that was ended early. */
     public Plan lasting(int seconds) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients);
+        return new Plan(
+                run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients, computed);
     }
 
     public Plan followedBy(int seconds) {
         return new Plan(
-                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, seconds, clients);
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                durationSeconds,
+                fault,
+                parts,
+                seconds,
+                clients,
+                computed);
     }
 
     public Plan inParts(int count) {
         return new Plan(
-                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, count, afterSeconds, clients);
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                durationSeconds,
+                fault,
+                count,
+                afterSeconds,
+                clients,
+                computed);
     }
 
     public Plan withClients(int count) {
         return new Plan(
-                run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, count);
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                durationSeconds,
+                fault,
+                parts,
+                afterSeconds,
+                count,
+                computed);
+    }
+
+    public Plan withComputed(boolean isComputed) {
+        return new Plan(
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                durationSeconds,
+                fault,
+                parts,
+                afterSeconds,
+                clients,
+                isComputed);
     }
 
     public Workload workload() {
         return switch (kind) {
             case PEAK -> new Peak(scale, writers);
             case MOVES -> new Moves(scale, clients, writers);
-            case STORM -> new Storm(run, writers);
+            case STORM -> new Storm(run, writers, computed);
             case SCHEDULE -> new Schedule(run, writers);
         };
     }

@@ -122,7 +122,9 @@ public final class Report {
         if (writersCompete) {
             json.set("jain", number(jain(measurements.commitsByProcess.values())));
         }
-        if (plan.kind() == Plan.Kind.STORM) {
+        if (plan.computed()) {
+            json.put("computed", true).set("maxBehindMs", number(figure(Figure.MAX_BEHIND_MILLIS)));
+        } else if (plan.kind() == Plan.Kind.STORM) {
             json.set("handoffMs", number(1e3 / perSecond));
         }
         // A driver whose writers all wait their turn gets no commit, though the system has not stalled.

@@ -80,6 +80,7 @@ public final class Summary {
             "Handoff    {handoffMs} ms on average while somebody waits: p50 {handoffP50Ms} ms, p99 {handoffP99Ms} ms",
             "Floor      four hops {floor/fourHopMeanMs} ms on average; queued at 100 a second, p99 {floor/queuedP99Ms} ms",
             "           idle: {floor/idle/fourHopMeanMs} ms and {floor/idle/queuedP99Ms} ms",
+            "Copies     at most {maxBehindMs} ms behind a confirmed commit",
             "Fairness   Jain's index {jain}",
             "Fault      {fault} from {faultStartSecond} s to {faultEndSecond} s; normal {recoveryMs} ms after {recoveryFromSecond} s",
             "           ordinary calls {traffic/ordinary/recoveryMs} ms, hotEntry {traffic/hotEntry/recoveryMs}, hotMove"

@@ -1,5 +1,7 @@
 package dev.hawser.bench.run;
 
+import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
@@ -124,6 +126,20 @@ public final class Dataset {
         census.fault(names.size(), workload.containers())
                 .ifPresent(fault -> findings.violations.report("in the audit of all shares, " + fault));
         return tallies;
+    }
+
+    /** Reads the workload's whole change feed, and counts the commits with the label. */
+    long countInFeed(String label) {
+        Feed feed = hawser.feed("bench", workload.prefix() + "*");
+        long count = 0;
+        FeedBatch batch;
+        do {
+            batch = feed.next();
+            count += batch.commits().stream()
+                    .filter(commit -> commit.label().equals(label))
+                    .count();
+        } while (!batch.isCaughtUp());
+        return count;
     }
 
     private int usefulClients() {

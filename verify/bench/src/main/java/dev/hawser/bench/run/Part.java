@@ -155,6 +155,10 @@ public final class Part {
         }
         if (isFirst()) {
             measurements.evidence.onAudited(talliesBefore, dataset.audit(access, measurements));
+            if (plan.computed() && !servers.isEmpty()) {
+                // A consumer would stay behind on a cluster that outlives the run.
+                measurements.evidence.answers.onFeedRead(dataset.countInFeed("computed"));
+            }
         }
         meet.accept(Stage.FINISHED);
     }

@@ -1,9 +1,12 @@
 package dev.hawser.bench.workload;
 
 import dev.hawser.Transaction;
+import dev.hawser.UpdateResult;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction to run.
@@ -15,14 +18,24 @@ import java.util.random.RandomGenerator;
  * @param kind the transaction class under which it is reported
  * @param shares those that it is known to write. Its visibility is timed on the watchers of the first.
  * @param growth tells what the last run of the body added to each share, which is the only run that can have committed
+ * @param answer gives the result of that run's update, if the job has one that returns the new tally
  */
-public record Job(String kind, List<Integer> shares, Consumer<Tallies> growth, Consumer<Transaction> body) {
+public record Job(
+        String kind,
+        List<Integer> shares,
+        Consumer<Tallies> growth,
+        Consumer<Transaction> body,
+        @Nullable Supplier<UpdateResult> answer) {
     private static final int MAX_AMOUNT = 1 << 20;
 
     /** Takes what a job has added to the sum of a share's tallies. */
     @FunctionalInterface
     public interface Tallies {
         void add(int share, long amount);
+    }
+
+    public Job(String kind, List<Integer> shares, Consumer<Tallies> growth, Consumer<Transaction> body) {
+        this(kind, shares, growth, body, null);
     }
 
     public Job(String kind, int share, long amount, Consumer<Transaction> body) {

@@ -45,6 +45,23 @@ class ChecksTest {
     }
 
     @Test
+    void twoAddsThatBothStartFromOneTallyAreCaught() {
+        var answers = new Answers();
+        answers.onAnswer(3, 8);
+        answers.onAnswer(5, 5);
+        answers.judge(8, violations);
+        assertThat(violations.examples()).isEmpty();
+
+        answers.onAnswer(2, 7);
+        answers.onFeedRead(2);
+        answers.judge(10, violations);
+        assertThat(violations.examples())
+                .containsExactly(
+                        "the 3 returned tallies do not fit any order of the commits",
+                        "the change feed has 2 of the 3 commits");
+    }
+
+    @Test
     void aViewThatGoesBackwardsIsCaught() {
         var order = new ViewOrder(3, violations);
         order.onView(10);

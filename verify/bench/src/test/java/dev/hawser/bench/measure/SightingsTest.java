@@ -16,7 +16,7 @@ class SightingsTest {
     private static final long MILLI = 1_000_000;
     private static final int WRITER = 0;
     private static final int WATCHER = 1;
-    private static final Workload THREE_PROCESSES = new Storm("test", 3);
+    private static final Workload THREE_PROCESSES = new Storm("test", 3, false);
 
     private final Bucket bucket = new Bucket();
     private ViewBoard watchersJvm;

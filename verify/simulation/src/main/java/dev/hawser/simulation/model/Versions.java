@@ -30,23 +30,22 @@ final class Versions<S> {
     Fit commit(List<Step<?>> steps, long time) {
         S state = subject.copy(at(time));
         byTime.put(time, state);
-
-        return run(steps, state);
+        return run(steps, state, true);
     }
 
     Fit tryAt(List<Step<?>> steps, long time) {
-        return run(steps, subject.copy(at(time)));
+        return run(steps, subject.copy(at(time)), false);
     }
 
     /** Tries the steps on the state at the time, with other transactions done first. */
     Fit tryAfter(List<List<Step<?>>> first, List<Step<?>> steps, long time) {
         S state = subject.copy(at(time));
         try {
-            first.forEach(other -> own(other).forEach(step -> step.replay(state)));
+            first.forEach(other -> own(other).forEach(step -> step.replay(state, false)));
         } catch (Operation.Rejected rejected) {
             return Fit.REJECTED;
         }
-        return run(steps, state);
+        return run(steps, state, false);
     }
 
     /** Tells whether the state at the time, or any later one, rejects the steps. */
@@ -55,11 +54,9 @@ final class Versions<S> {
                 || byTime.tailMap(time, false).keySet().stream().anyMatch(later -> tryAt(steps, later) == Fit.REJECTED);
     }
 
-    private Fit run(List<Step<?>> steps, S state) {
+    private Fit run(List<Step<?>> steps, S state, boolean isAtCommit) {
         try {
-            return own(steps).stream().allMatch(step -> step.replay(state).equals(step.result()))
-                    ? Fit.MATCHES
-                    : Fit.DIFFERS;
+            return own(steps).stream().allMatch(step -> step.replay(state, isAtCommit)) ? Fit.MATCHES : Fit.DIFFERS;
         } catch (Operation.Rejected rejected) {
             return Fit.REJECTED;
         }

@@ -200,7 +200,14 @@ public final class Job {
         return plan.isRemote() ? Objects.requireNonNull(client.remotes().get(name)) : client.share(name);
     }
 
+    private List<Step<?>> returningSteps() {
+        return Objects.requireNonNull(lastAttempt).steps().stream()
+                .filter(step -> step.pending() != null)
+                .toList();
+    }
+
     private void durable(long commitTime) {
+        returningSteps().forEach(step -> step.hear(Objects.requireNonNull(step.pending())));
         audit.record(
                 new Event.Ended(client.name(), audit.nowNanos(), id().toString(), Fate.COMMITTED, commitTime, false));
         learn(Fate.COMMITTED, commitTime);
@@ -241,6 +248,13 @@ public final class Job {
         if (resolution instanceof Resolution.Committed committed) {
             answer = Fate.COMMITTED;
             commitTime = committed.time();
+            List<Step<?>> steps = returningSteps();
+            Violation.require(
+                    committed.results().size() == steps.size(),
+                    () -> this + " did " + steps + ", and is resolved as " + committed);
+            for (int i = 0; i < steps.size(); i++) {
+                steps.get(i).hear(committed.results().get(i));
+            }
         } else if (resolution instanceof Resolution.NothingWritten) {
             answer = Fate.ABORTED;
         } else if (resolution instanceof Resolution.Expired) {

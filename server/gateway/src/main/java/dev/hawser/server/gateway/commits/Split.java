@@ -163,13 +163,13 @@ final class Split {
     }
 
     /**
-     * Picks the group that votes after all the others, or 0 for none. Places in a queue or list cannot share a mark, so
+     * Picks the group that votes after all the others, or 0 for none. Places in a queue or list, and computed updates, cannot share a mark, so
      * writers that never conflict would otherwise go one at a time. The last voter needs no marks.
      */
     private int lastVoter() {
         int lowest = 0;
         for (int i = 0; groups.size() > 1 && i < groupOfPart.length; i++) {
-            if (parts.changesAnOrder(i) && (lowest == 0 || groupOfPart[i] < lowest)) {
+            if ((parts.changesAnOrder(i) || parts.computes(i)) && (lowest == 0 || groupOfPart[i] < lowest)) {
                 lowest = groupOfPart[i];
             }
         }

@@ -243,7 +243,11 @@ final class Requests {
         if (admit(resolve.request(), bytes, problem != null || isWide ? problem : lackOfRoom)) {
             services.resolver().resolve(resolve, isWide, answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(
-                        resolve.request(), outcome.resolution(), outcome.time(), outcome.attempt()));
+                        resolve.request(),
+                        outcome.resolution(),
+                        outcome.time(),
+                        outcome.attempt(),
+                        outcome.returned()));
                 frames.hurry(outcome.time());
             }));
         }

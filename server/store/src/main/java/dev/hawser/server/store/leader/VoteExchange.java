@@ -225,7 +225,7 @@ final class VoteExchange {
     private void ask(Prepared prepared, Exchange exchange) {
         exchange.asked = true;
         exchange.askedAtMicros = context.nowMicros();
-        var ballot = new ToGroup.Ballot(prepared.id(), context.group(), prepared.vote(), true);
+        var ballot = new ToGroup.Ballot(prepared.id(), context.group(), state.voteOn(prepared), true);
         for (int group : prepared.groups()) {
             // One that has voted is asked again too: it may have heard from a group that cannot be reached from here.
             if (group != context.group()) {

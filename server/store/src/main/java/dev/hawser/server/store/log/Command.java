@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
@@ -32,11 +33,26 @@ public sealed interface Command {
      *
      * @param mayWait if only a mark is in the way, give no vote, so that the leader can try again
      * @param othersProposal the highest proposal of the other participants if all have voted yes, or else 0
+     * @param othersReturned the values that their votes have brought
      */
-    record Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal, Author author)
+    record Validate(
+            List<Integer> groups,
+            Attempt attempt,
+            boolean mayWait,
+            long othersProposal,
+            Author author,
+            Returned othersReturned)
             implements Command {
+        public Validate(List<Integer> groups, Attempt attempt, boolean mayWait, long othersProposal, Author author) {
+            this(groups, attempt, mayWait, othersProposal, author, Returned.NONE);
+        }
+
         public Validate(List<Integer> groups, Attempt attempt, boolean mayWait) {
             this(groups, attempt, mayWait, 0, Author.UNKNOWN);
+        }
+
+        public Validate with(Attempt other) {
+            return new Validate(groups, other, mayWait, othersProposal, author, othersReturned);
         }
 
         /** Tells whether a pass only prepares the attempt. With no vote missing, it commits at once. */
@@ -98,6 +114,15 @@ public sealed interface Command {
         }
     }
 
+    /** Follows the commit or the preparation of an attempt whose computed updates return values. */
+    record Return(AttemptId attempt, Returned values) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            attempt.write(out.writeByte(140));
+            values.write(out);
+        }
+    }
+
     /** Whatever is committed or prepared from here on gets a later time. */
     record Reach(long time) implements Command {
         @Override
@@ -126,11 +151,18 @@ public sealed interface Command {
     }
 
     /** Commits a prepared attempt, for which every participant has voted yes. */
-    record Commit(AttemptId attempt, long time) implements Command {
+    record Commit(AttemptId attempt, long time, Returned othersReturned) implements Command {
+        public Commit(AttemptId attempt, long time) {
+            this(attempt, time, Returned.NONE);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(3));
+            attempt.write(out.writeByte(othersReturned.isEmpty() ? 3 : 141));
             out.writeVarint(time);
+            if (!othersReturned.isEmpty()) {
+                othersReturned.write(out);
+            }
         }
     }
 
@@ -419,6 +451,8 @@ public sealed interface Command {
                 new Prepare(
                         in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint(), Author.read(in));
             case 102 -> new Reach(in.readVarint());
+            case 140 -> new Return(AttemptId.read(in), Returned.read(in));
+            case 141 -> new Commit(AttemptId.read(in), in.readVarint(), Returned.read(in));
             case 130 -> new BeginHistory();
             case 131 -> new NoteName(in.readInt(), in.readString());
             case 132 -> new ChangeConsumer(ConsumerChange.read(in));

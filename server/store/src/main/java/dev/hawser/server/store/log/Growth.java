@@ -2,6 +2,7 @@ package dev.hawser.server.store.log;
 
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
@@ -82,6 +83,9 @@ public final class Growth {
 
     /** Returns a size by which the write can grow its object at most. */
     public static int bytesOf(Write write) {
+        if (write instanceof Write.Compute) {
+            return write.fieldBytes() + Program.MAX_GROWTH_BYTES;
+        }
         return write instanceof Change.Add ? COUNTER_BYTES : write.fieldBytes();
     }
 }

@@ -129,8 +129,12 @@ public final class Applier {
 
     @Nullable
     Vote apply(Command command) {
-        if (command instanceof Command.Commit) {
+        if (command instanceof Command.Return note) {
+            state.returned.add(note.attempt(), note.values());
+            return null;
+        } else if (command instanceof Command.Commit commit) {
             commitCount++;
+            state.returned.add(commit.attempt(), commit.othersReturned());
         }
         if (command instanceof Command.Prepare prepare) {
             var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal(), prepare.author());
@@ -168,6 +172,7 @@ public final class Applier {
             state.deletionVersion = Math.max(state.deletionVersion, note.version());
         } else if (command instanceof Command.Forget forget) {
             state.ledger.raiseFloors(forget.floor(), forget.longFloor());
+            state.returned.onFloorsRaised();
             state.retiredGroups.raiseFloors(forget.floor(), forget.longFloor());
             state.objects.forgetDeletesThrough(forget.deletesThrough());
             state.ages.forgetBefore(forget.longFloor());

@@ -215,6 +215,19 @@ public final class Decider {
             itemBytes += (long) BYTES_PER_ITEM * attempt.itemCount();
             boolean isClear = isClear(attempt);
             Vote vote = rules.voteOn(command, fedBytes, isClear);
+            if (vote == null) {
+                return null;
+            }
+            vote = vote.plus(command.othersReturned());
+            if (!(vote instanceof Vote.No) && Computed.isNeededFor(attempt)) {
+                Computed computed = Computed.of(command, vote, decided);
+                return cast(computed.command(), id, computed.vote(), false);
+            }
+            return cast(command, id, vote, isClear);
+        }
+
+        private Vote cast(Command.Validate command, AttemptId id, Vote vote, boolean isClear) {
+            Attempt attempt = command.attempt();
             if (vote instanceof Vote.Committed committed) {
                 commit(command, committed.time(), isClear);
             } else if (vote instanceof Vote.Yes yes) {
@@ -224,6 +237,9 @@ public final class Decider {
             } else if (vote instanceof Vote.No no && needsRecord(command, no.denial())) {
                 decided.noteVote(id);
                 log(new Command.Deny(attempt, Denial.of(no.denial().reason())));
+            }
+            if (!vote.returned().isEmpty()) {
+                log(new Command.Return(id, vote.returned()));
             }
             return vote;
         }

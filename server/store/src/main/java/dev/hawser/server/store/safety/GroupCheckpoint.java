@@ -37,7 +37,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         FINAL,
         RETIRED_GROUP,
         ARRIVING_GROUP,
-        HISTORY
+        HISTORY,
+        RETURNED
     }
 
     private interface Chunks {
@@ -110,6 +111,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 prepared.stream().map(GroupCheckpoint::encode).iterator());
         add(prefix(Kind.LEDGER), state.ledger.chunks(chunkBytes));
         add(prefix(Kind.LIBRARY_IDS), state.ledger.chunksOfLibraryIds(chunkBytes));
+        add(prefix(Kind.RETURNED), state.returned.chunks(chunkBytes));
         if (state.isFinal) {
             add(prefix(Kind.FINAL), List.of(new byte[0]).iterator());
         }
@@ -165,6 +167,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 state.consumers.load(in);
             }
             case PREPARED -> state.undecided.add(Prepared.read(in));
+            case RETURNED -> state.returned.load(in);
             case LEDGER -> state.ledger.load(in);
             case LIBRARY_IDS -> state.ledger.loadLibraryIds(in);
             case SHARE -> state.shareToWrite(in.readInt()).load(in);

@@ -39,6 +39,7 @@ public final class GroupState extends GroupView {
 
     final LaggingShares objects = new LaggingShares();
     final Ledger ledger = new Ledger();
+    final ReturnedValues returned = new ReturnedValues(this);
     final Ages ages = new Ages();
     final Moves moves = new Moves(this);
     final PastForces pastForces = new PastForces(this);
@@ -361,7 +362,8 @@ public final class GroupState extends GroupView {
         long deleteBytes = objects.sum(ShareObjects::deleteBytes);
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
-                heldBytes() - deleteBytes, 2 * deleteBytes + ledger.heldBytes() + retiredGroups.heldBytes());
+                heldBytes() - deleteBytes,
+                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
     }
 
     public int shareCount() {
@@ -386,9 +388,15 @@ public final class GroupState extends GroupView {
         Prepared prepared = undecided.namesakeOf(attempt);
         if (prepared != null) {
             // That no needs no record. However the prepared attempt ends, the ledger then says the same.
-            return prepared.id().equals(attempt) ? prepared.vote() : new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
+            return prepared.id().equals(attempt) ? voteOn(prepared) : new Vote.No(Denial.of(Denial.Reason.ID_UNUSABLE));
         }
-        return ledger.voteOn(attempt);
+        Vote vote = ledger.voteOn(attempt);
+        return vote == null ? null : vote.plus(returned.of(attempt.id(), attempt.number()));
+    }
+
+    public Vote voteOn(Prepared prepared) {
+        return prepared.vote()
+                .plus(returned.of(prepared.id().id(), prepared.id().number()));
     }
 
     /** See {@link ToLane.Fenced}. A past force may have taken the news of a growth. */
@@ -417,7 +425,8 @@ public final class GroupState extends GroupView {
                     ? ToLane.Finding.NOTHING
                     : ToLane.Finding.TAKEN;
         }
-        return new ToLane.Fenced(question, group, finding, time, ledger.committedAttemptOf(id), mostGroups(), 0);
+        int attempt = ledger.committedAttemptOf(id);
+        return new ToLane.Fenced(question, group, finding, time, attempt, mostGroups(), 0, returned.of(id, attempt));
     }
 
     /** A client that breaks the rules for ids can have other work commit under the id, even beside this attempt. */
@@ -425,7 +434,14 @@ public final class GroupState extends GroupView {
         Question question = Question.about(attempt);
         if (voteOn(attempt) instanceof Vote.Committed committed) {
             return new ToLane.Fenced(
-                    question, group, ToLane.Finding.COMMITTED, committed.time(), attempt.number(), mostGroups(), 0);
+                    question,
+                    group,
+                    ToLane.Finding.COMMITTED,
+                    committed.time(),
+                    attempt.number(),
+                    mostGroups(),
+                    0,
+                    committed.returned());
         }
         long othersTime = ledger.commitTimeOf(attempt.id());
         ToLane.Finding finding;

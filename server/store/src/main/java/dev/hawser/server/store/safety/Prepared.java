@@ -93,7 +93,7 @@ public final class Prepared {
     }
 
     /** Returns the vote that this group has logged. */
-    public Vote vote() {
+    Vote vote() {
         return new Vote.Yes(proposal);
     }
 

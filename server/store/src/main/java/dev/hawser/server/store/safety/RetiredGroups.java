@@ -53,12 +53,15 @@ public final class RetiredGroups {
     }
 
     void raiseFloors(long floor, long longFloor) {
-        whole.values().forEach(state -> state.ledger.raiseFloors(floor, longFloor));
+        whole.values().forEach(state -> {
+            state.ledger.raiseFloors(floor, longFloor);
+            state.returned.onFloorsRaised();
+        });
     }
 
     long heldBytes() {
         return Stream.concat(whole.values().stream(), arriving.values().stream())
-                .mapToLong(state -> state.ledger.heldBytes())
+                .mapToLong(state -> state.ledger.heldBytes() + state.returned.heldBytes())
                 .sum();
     }
 }

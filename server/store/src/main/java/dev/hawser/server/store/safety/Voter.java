@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Vote;
@@ -80,7 +81,12 @@ public final class Voter {
     public Command.Validate validation(
             List<Integer> groups, Attempt attempt, Author author, boolean mayWait, @Nullable Tally others) {
         return new Command.Validate(
-                groups, attempt, mayWait, others == null ? 0 : others.proposalOfAllBut(group, groups), author);
+                groups,
+                attempt,
+                mayWait,
+                others == null ? 0 : others.proposalOfAllBut(group, groups),
+                author,
+                others == null ? Returned.NONE : others.returned());
     }
 
     /**
@@ -92,14 +98,16 @@ public final class Voter {
     public @Nullable Command decision(Prepared prepared, Tally others) {
         long reported = others.reportedCommitTime();
         if (reported >= prepared.earliestTime()) {
-            return new Command.Commit(prepared.id(), reported);
+            return new Command.Commit(prepared.id(), reported, others.returned());
         }
         // A commit below this group's proposal was made without its vote, so it is that of an earlier use of the id.
         if (others.isDenied() || reported > 0) {
             return new Command.Abort(prepared.id());
         }
         long proposal = others.proposalOfAllBut(group, prepared.groups());
-        return proposal > 0 ? new Command.Commit(prepared.id(), Math.max(proposal, prepared.earliestTime())) : null;
+        return proposal > 0
+                ? new Command.Commit(prepared.id(), Math.max(proposal, prepared.earliestTime()), others.returned())
+                : null;
     }
 
     /** Returns the command that notes a decided commit's time, so that its shares can close up to it before it is logged. */
