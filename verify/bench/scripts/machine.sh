@@ -114,18 +114,25 @@ await_servers() {
 
 strike() {
   case $fault in
-    restart-all) kill -KILL "$server" ;;
-    lose-group) kill -STOP "$server" ;;
+    restart-all | kill-server | empty-follower) kill -KILL "$server" ;;
+    lose-group | freeze-*) kill -STOP "$server" ;;
     slow-server) printf "rule add iif lo to %s lookup $ROUTES\n" "${others[@]}" | ip -batch - ;;
   esac
 }
 
 restore() {
   case $fault in
-    restart-all) start_server ;;
-    lose-group) kill -CONT "$server" ;;
+    restart-all | kill-server) start_server ;;
+    empty-follower) rm -rf "$data/server" && start_server ;;
+    lose-group | freeze-*) kill -CONT "$server" ;;
     slow-server) ip rule flush table "$ROUTES" ;;
   esac
+}
+
+restart() {
+  kill -TERM "$server"
+  wait "$server" || true
+  start_server
 }
 
 # Keeps the counters as they are now. table.py takes their differences.
@@ -144,17 +151,18 @@ note_live_heap() {
 }
 
 follow_run() {
-  local stage victims
+  local stage victims options=()
+  [[ $role != store || ! $fault ]] || options=(--store)
   while read -r stage victims; do
     echo "$(date +%T.%3N) $stage $victims" >>"$out/stages.log"
     case $stage in
       measuring | measured) note_counters "$stage" ;;
-      strike | restore) [[ " $victims " != *" $id "* ]] || "$stage" ;;
+      strike | restore | restart) [[ " $victims " != *" $id "* ]] || "$stage" ;;
       grow) [[ $role == driver || $server ]] || start_server ;;
       drained) [[ $role == driver ]] || note_live_heap || true ;;
       finished) return 0 ;;
     esac
-  done < <(HAWSER_JAVA_OPTS=$SMALL_JVM exec "$hawser" bench follow "${access[@]}")
+  done < <(HAWSER_JAVA_OPTS=$SMALL_JVM exec "$hawser" bench follow "${access[@]}" "${options[@]}")
   return 1
 }
 

@@ -235,9 +235,7 @@ public final class BenchCommand implements Callable<Integer> {
                 "--machines runs peak, without --fault or --part");
         require(crowd.machines > 0 || crowd.after.isZero(), "--then needs --machines");
         require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
-        require(
-                isLocal || fault == null || fault.worksAcrossMachines(),
-                "--fault " + fault + " needs a local cluster. With --connect, strike the server on its own machine");
+        
         require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
         require(
                 kind == Plan.Kind.PEAK || fault != Plan.Fault.LOSE_GROUP,

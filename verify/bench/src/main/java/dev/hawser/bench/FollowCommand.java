@@ -1,5 +1,6 @@
 package dev.hawser.bench;
 
+import picocli.CommandLine.Option;
 import dev.hawser.Hawser;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Strike;
@@ -27,13 +28,16 @@ import picocli.CommandLine.Spec;
             "Print a line as the run with this --run reaches each stage: 'warming', 'measuring', 'measured', 'drained'"
                     + " and 'finished'.",
             "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which.",
-            "With add-stores, 'grow' says when the other stores are due."
+            "With restart-servers, 'restart ID' says when each is due. With add-stores, 'grow' says when the other stores are due."
         })
 final class FollowCommand implements Callable<Integer> {
     @Mixin
     private final RemoteOptions remote = new RemoteOptions();
 
-    @Spec
+    @Option(names = "--store", description = "This machine has a store, so ask again who leads just before a strike.")
+private boolean hasStore;
+
+@Spec
     private @Nullable CommandSpec spec;
 
     @Override
@@ -48,10 +52,10 @@ final class FollowCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void follow(Hawser hawser, Meeting meeting, PrintWriter out) {
+    private void follow(Hawser hawser, Meeting meeting, PrintWriter out) {
         Plan plan = meeting.await(Meeting.Stage.READY);
         Plan.Fault fault = plan.fault();
-        List<Integer> victims = fault != null && fault.worksAcrossMachines() && fault.strikesServers()
+        List<Integer> victims = fault != null  && fault.strikesServers()
                 ? Placement.of(hawser, plan.workload()).victimsOf(fault)
                 : List.of();
         meeting.await(Meeting.Stage.STARTING);
@@ -59,15 +63,22 @@ final class FollowCommand implements Callable<Integer> {
         out.println("warming");
         Waits.until(timetable.measureNanos());
         out.println("measuring");
-        if (fault != null && !victims.isEmpty()) {
-            String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
-            Strike strike = Strike.of(fault, timetable);
-            Waits.until(strike.fromNanos());
-            out.println("strike " + ids);
-            Waits.until(strike.untilNanos());
-            out.println("restore " + ids);
-        }
-        if (fault == Plan.Fault.ADD_STORES) {
+        if (fault == Plan.Fault.RESTART_SERVERS) {
+for (int i = 0; i < victims.size(); i++) {
+ Waits.until(Strike.of(fault, timetable).turnNanos(i, victims.size()));
+ out.println("restart " + victims.get(i));
+}
+} else if (fault != null && !victims.isEmpty()) {
+Strike strike = Strike.of(fault, timetable);
+Waits.until(strike.askNanos());
+if (hasStore) { victims = Placement.of(hawser, plan.workload()).victimsOf(fault); }
+String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
+Waits.until(strike.fromNanos());
+out.println("strike " + ids);
+Waits.until(strike.untilNanos());
+out.println("restore " + ids);
+}
+if (fault == Plan.Fault.ADD_STORES) {
             Waits.until(Strike.of(fault, timetable).fromNanos());
             out.println("grow");
         }

@@ -70,8 +70,7 @@ public record Plan(
     /** The events that can be added to a run. */
     public enum Fault {
         FREEZE_SERVER,
-        KILL_SERVER,
-        RESTART_SERVERS,
+        KILL_SERVER, FREEZE_FOLLOWER, EMPTY_FOLLOWER, FREEZE_GATEWAY, RESTART_SERVERS,
         PAUSE_CONSOLES,
         RECONNECT,
         OVERLOAD,
@@ -81,17 +80,16 @@ public record Plan(
         MOVE_HOT_SHARE,
         ADD_STORES;
 
-        public boolean strikesServers() {
-            return this == FREEZE_SERVER || this == SLOW_SERVER || this == LOSE_GROUP || endsServers();
-        }
+        
 
         /** Those that strike servers do so with the help of {@code hawser bench follow} on the servers' machines. */
-        public boolean worksAcrossMachines() {
-            return this != FREEZE_SERVER && this != KILL_SERVER && this != RESTART_SERVERS;
+        public boolean strikesServers() { return this == SLOW_SERVER || freezesServers() || endsServers(); }
+
+public boolean freezesServers() { return this == FREEZE_SERVER || this == FREEZE_FOLLOWER || this == FREEZE_GATEWAY || this == LOSE_GROUP;
         }
 
         public boolean endsServers() {
-            return this == KILL_SERVER || this == RESTART_SERVERS || this == RESTART_ALL;
+            return this == KILL_SERVER || this == EMPTY_FOLLOWER || this == RESTART_SERVERS || this == RESTART_ALL;
         }
 
         @Override

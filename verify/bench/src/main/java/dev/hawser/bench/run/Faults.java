@@ -6,58 +6,24 @@ import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
-import dev.hawser.launch.ServerProcess;
+
 import dev.hawser.launch.Signals;
-import java.util.function.Consumer;
+
 
 /** The events that can be added to a run, each timed as a fraction of the measured time. */
 record Faults(
-        Timetable timetable, Drivers drivers, LocalServers servers, Measurements measurements, Audience audience) {
+        Timetable timetable, Drivers drivers,  Measurements measurements, Audience audience) {
     private static final double STRIKE_AT = 1.0 / 3;
-    private static final double RETURN_AT = 2.0 / 3;
-    private static final long MAX_OUTAGE_NANOS = 10 * Timetable.SECOND_NANOS;
-    private static final double RESTART_AT = 0.1;
     private static final double PAUSE_AT = 0.05;
     private static final double WAKE_AT = 0.9;
 
     void cause(Plan.Fault fault) {
         switch (fault) {
-            case FREEZE_SERVER -> takeOutBusiestServer("Freezing", ServerProcess::freeze, ServerProcess::thaw);
-            case KILL_SERVER -> takeOutBusiestServer("Killing", ServerProcess::kill, ServerProcess::start);
-            case RESTART_SERVERS -> restartEachServer();
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
-            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL, MOVE_HOT_SHARE, ADD_STORES ->
+            default ->
                 throw new IllegalArgumentException(fault + " has a class of its own");
-        }
-    }
-
-    private void takeOutBusiestServer(String verb, Consumer<ServerProcess> strike, Consumer<ServerProcess> restore) {
-        Waits.until(timetable.measureNanos());
-        ServerProcess busiest = servers.busiestLeaderUntil(timetable.at(STRIKE_AT));
-        audience.onNews(verb + " the busiest leader, " + busiest);
-        noteNow(Figure.FAULT_START_SECONDS, Figure.RECOVERY_FROM_SECONDS);
-        strike.accept(busiest);
-        Waits.until(Math.min(timetable.at(RETURN_AT), System.nanoTime() + MAX_OUTAGE_NANOS));
-        audience.onNews("Bringing back " + busiest);
-        restore.accept(busiest);
-        noteNow(Figure.FAULT_END_SECONDS);
-    }
-
-    private void restartEachServer() {
-        Waits.until(timetable.at(RESTART_AT));
-        noteNow(Figure.FAULT_START_SECONDS);
-        for (ServerProcess server : servers.all()) {
-            audience.onNews("Restarting " + server);
-            server.stop();
-            server.start();
-            server.awaitReady();
-            servers.awaitSettled();
-        }
-        noteNow(Figure.FAULT_END_SECONDS, Figure.RECOVERY_FROM_SECONDS);
-        if (System.nanoTime() > timetable.endNanos()) {
-            audience.onNews("The load ended before the last server had its leads back. Raise --duration");
         }
     }
 

@@ -37,20 +37,6 @@ record LocalServers(List<ServerProcess> all, Hawser hawser) {
         return all.stream().filter(server -> ids.contains(server.id())).toList();
     }
 
-    /** Watches the servers until then, and returns the one that used the most CPU of those that lead a group. */
-    ServerProcess busiestLeaderUntil(long nanos) {
-        Map<Integer, Duration> before =
-                all.stream().collect(Collectors.toMap(ServerProcess::id, ServerProcess::cpuTime));
-        Waits.until(nanos);
-        Set<Integer> leaders = new HashSet<>();
-        status().path("groups")
-                .forEach(group -> leaders.add(group.path("leader").asInt()));
-        return all.stream()
-                .max(Comparator.comparing((ServerProcess server) -> leaders.contains(server.id()))
-                        .thenComparing(server -> server.cpuTime().minus(before.get(server.id()))))
-                .orElseThrow();
-    }
-
     private JsonNode status() {
         return Placement.ask(hawser, "status", "{}");
     }

@@ -101,7 +101,7 @@ public final class Part {
         }
 
         Plan.Fault fault = plan.fault();
-        ServerFault serverFault = fault != null && fault.strikesServers() && fault.worksAcrossMachines()
+        ServerFault serverFault = fault != null && fault.strikesServers() 
                 ? new ServerFault(fault, () -> Placement.of(hawser, plan.workload()), local, access)
                 : null;
         try (var drivers = new Drivers(plan, access, settings);
@@ -137,7 +137,7 @@ public final class Part {
                                         .cause(moreStores);
                             }
                         } else if (fault != null) {
-                            new Faults(timetable, drivers, local, measurements, audience).cause(fault);
+                            new Faults(timetable, drivers, measurements, audience).cause(fault);
                         }
                     });
             drivers.take(Step.of(Step.Kind.DRAIN));

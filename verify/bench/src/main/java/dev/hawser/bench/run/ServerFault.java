@@ -33,7 +33,7 @@ final class ServerFault {
     private final Access access;
     private final List<Integer> victims;
     private final Supplier<Placement> placement;
-    private final List<ServerProcess> ownVictims;
+    private final LocalServers servers;
     private final @Nullable SlowServer slowServer;
 
     /** Prepares the fault, which must be done before the processes connect. */
@@ -42,7 +42,8 @@ final class ServerFault {
         this.access = access;
         victims = placement.get().victimsOf(fault);
         this.placement = placement;
-        ownVictims = servers.withIds(victims);
+        this.servers = servers;
+List<ServerProcess> ownVictims = servers.withIds(victims);
         slowServer = fault == Plan.Fault.SLOW_SERVER && !ownVictims.isEmpty()
                 ? new SlowServer(ownVictims.get(0), servers.all())
                 : null;
@@ -51,8 +52,45 @@ final class ServerFault {
     /** Runs the fault's course. One part is enough to ask the cluster when its groups have leaders again. */
     void cause(Timetable timetable, Drivers drivers, Measurements measurements, Audience audience, boolean asks) {
         Strike strike = Strike.of(fault, timetable);
-        // The cluster moves shares for their load, so it is asked as late as is safe.
-        Waits.until(strike.fromNanos() - 2 * Timetable.SECOND_NANOS);
+measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
+measurements.note(Figure.FAULT_END_SECONDS, timetable.secondsAt(strike.untilNanos()));
+Waits.until(strike.askNanos());
+switch (fault) {
+case SLOW_SERVER, LOSE_GROUP, RESTART_ALL -> causeOutage(strike, timetable, drivers, measurements, audience, asks);
+case RESTART_SERVERS -> {
+ measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
+ restartInTurn(strike, audience);
+}
+default -> {
+ measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.fromNanos()));
+ loseOne(strike, audience);
+}
+}
+}
+
+private void restartInTurn(Strike strike, Audience audience) {
+for (ServerProcess server : servers.withIds(victims)) {
+ Waits.until(strike.turnNanos(victims.indexOf(server.id()), victims.size()));
+ audience.onNews("Restarting " + server);
+ server.stop();
+ server.start();
+ server.awaitReady();
+}
+}
+
+private void loseOne(Strike strike, Audience audience) {
+if (!servers.all().isEmpty()) {
+ ServerProcess victim = servers.withIds(placement.get().victimsOf(fault)).get(0);
+ Waits.until(strike.fromNanos());
+ audience.onNews((fault.freezesServers() ? "Freezing " : "Killing ") + victim);
+ strike(victim);
+ Waits.until(strike.untilNanos());
+ audience.onNews("Bringing back " + victim);
+ restore(victim);
+}
+}
+
+private void causeOutage(Strike strike, Timetable timetable, Drivers drivers, Measurements measurements, Audience audience, boolean asks) {
         Set<Integer> lostShares =
                 fault == Plan.Fault.LOSE_GROUP ? Set.copyOf(placement.get().sharesLostWith(victims)) : Set.of();
         long watchNanos = strike.fromNanos() + (lostShares.isEmpty() ? 0 : NOTICING_NANOS);
@@ -63,15 +101,11 @@ final class ServerFault {
         Waits.until(strike.fromNanos());
         audience.onNews(fault + " strikes servers " + victims
                 + (lostShares.isEmpty() ? "" : ", and takes " + lostShares.size() + " shares away"));
-        strike();
+        AtOnce.map(servers.withIds(victims), server -> { strike(server); return server; });
         Waits.until(strike.untilNanos());
         audience.onNews("Bringing back servers " + victims);
-        restore();
-
-        double endSeconds = timetable.secondsAt(strike.untilNanos());
-        measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
-        measurements.note(Figure.FAULT_END_SECONDS, endSeconds);
-        measurements.note(Figure.RECOVERY_FROM_SECONDS, endSeconds);
+        servers.withIds(victims).forEach(this::restore);
+measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
         AtOnce.run(
                 () -> drivers.take(Step.at(Step.Kind.CATCH_UP, strike.untilNanos()), Double.class)
                         .forEach(millis -> measurements.note(Figure.CURRENT_AGAIN_MILLIS, millis)),
@@ -82,30 +116,15 @@ final class ServerFault {
                 });
     }
 
-    private void strike() {
-        if (slowServer != null) {
-            slowServer.slowDown();
-        } else {
-            AtOnce.map(ownVictims, server -> {
-                if (fault == Plan.Fault.LOSE_GROUP) {
-                    server.freeze();
-                } else {
-                    server.kill();
-                }
-                return server;
-            });
-        }
-    }
+    private void strike(ServerProcess server) {
+if (slowServer != null) { slowServer.slowDown(); } else if (fault.freezesServers()) { server.freeze(); } else if (fault == Plan.Fault.EMPTY_FOLLOWER) { server.wipe(); } else { server.kill(); }
+}
 
-    private void restore() {
-        if (slowServer != null) {
-            slowServer.restore();
-        } else {
-            ownVictims.forEach(fault == Plan.Fault.LOSE_GROUP ? ServerProcess::thaw : ServerProcess::start);
-        }
-    }
+private void restore(ServerProcess server) {
+if (slowServer != null) { slowServer.restore(); } else if (fault.freezesServers()) { server.thaw(); } else { server.start(); }
+}
 
-    /**
+/**
      * Returns when the question was asked that first found a leader in every group. A slow answer therefore makes the
      * recovery seem longer, and never shorter.
      */

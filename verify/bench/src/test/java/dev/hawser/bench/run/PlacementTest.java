@@ -50,6 +50,6 @@ class PlacementTest {
 
     /** Share 0 is in group 1, share 1 in group 2, and share 2 in group 3. */
     private static Placement withHotGroup(int hot, Map<Integer, List<Integer>> replicas) {
-        return new Placement(Map.of(), replicas, List.of(1, 2, 3), hot);
+        return new Placement(Map.of(), List.of(), replicas, List.of(1, 2, 3), hot);
     }
 }
