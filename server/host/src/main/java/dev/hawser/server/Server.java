@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -96,7 +97,8 @@ public final class Server {
     private final Survey survey;
     private final Witnesses witnesses;
     private final Deletions deletions;
-    private final Placer placer;
+    private final RoundTrips roundTrips;
+private final Placer placer;
     private final Merger merger;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
@@ -148,7 +150,8 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        placer = new Placer(control);
+        roundTrips = new RoundTrips(control, courier);
+placer = new Placer(control, roundTrips);
         merger = new Merger(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
@@ -324,8 +327,7 @@ public final class Server {
         var mailbox = new ServerMailbox(
                 paths,
                 control.slowLeaders(),
-                keepingUp,
-                heartbeats,
+                keepingUp, roundTrips, heartbeats,
                 control.client(),
                 deletions,
                 survey,
@@ -360,6 +362,8 @@ public final class Server {
         reconcile();
         if (replicas != null) {
             timekeeper.tick();
+roundTrips.tick();
+placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
             keepingUp.tick(replicas.statuses());

@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -16,7 +17,7 @@ record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
 
-        KeepingUp keepingUp,
+        KeepingUp keepingUp, RoundTrips roundTrips,
         Heartbeats heartbeats,
         DirectoryClient client,
         Deletions deletions,
@@ -57,7 +58,9 @@ record ServerMailbox(
             keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
-        } else if (message instanceof ToServer.Gaps gaps) {
+        } else if (message instanceof ToServer.Ping ping) { roundTrips.onPing(from, ping);
+} else if (message instanceof ToServer.Pong pong) { roundTrips.onPong(from, pong);
+} else if (message instanceof ToServer.Gaps gaps) {
             paths.onGaps(from, gaps);
         } else if (message instanceof ToServer.Flushed flushed) {
             witnesses.onFlushed(from, flushed);
