@@ -169,6 +169,10 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.openings.onMovingAsAsked();
   }
 
+  onNewLeader(group: number): void {
+    this.#shortcuts.onNewLeader(group);
+  }
+
   onSessionLost(): void {
     this.openings.onDownloadLost();
     this.#shortcuts.closeAll();

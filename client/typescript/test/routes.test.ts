@@ -73,6 +73,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     awaitsUrgentAnswer: () => calls.areUrgent,
     onMovingAsAsked() {},
     onSessionLost() {},
+    onNewLeader() {},
     onTick() {},
   };
   const connection = new Connection(hosts.map(urlOf), openSocket, tokens, listener, learnsGateways);

@@ -38,6 +38,15 @@ export class Bookmarks {
     return true;
   }
 
+  /** Returns the groups that these show to have had an election. */
+  groupsInANewEra(bookmarks: readonly Bookmark[]): number[] {
+    return bookmarks
+      .filter(
+        (news) => this.#byGroup.has(news.group) && !this.#isOfKnownEra(news) && news.index > this.#indexIn(news.group),
+      )
+      .map((news) => news.group);
+  }
+
   /** The next main session gets all of them in its hello. */
   onMainSessionEnded(): void {
     this.#unknownToMainSession.clear();

@@ -41,6 +41,7 @@ export interface ConnectionListener {
   /** The session is about to be given up for another, at its gateway's wish. */
   onMovingAsAsked(): void;
   onSessionLost(): void;
+  onNewLeader(group: number): void;
   /** Called four times a second, and when the state has changed. */
   onTick(): void;
 }
@@ -393,9 +394,11 @@ export class Connection {
     } else if (message.kind === 'outOfTouch') {
       this.#chooser.onOutOfTouch(message.gateways);
     } else if (message.kind === 'bookmarks') {
+      const elected = this.bookmarks.groupsInANewEra(message.bookmarks);
       if (!this.bookmarks.noteFromMainSession(message.bookmarks)) {
         this.#fail('it has entered another era, and has yet to check what a shortcut has brought');
       }
+      for (const group of elected) this.listener.onNewLeader(group);
     } else if (message.kind === 'closing') {
       this.#chooser.onNotice(session);
     } else if (message.kind === 'referral') {

@@ -3,8 +3,8 @@ import type { ToProcess } from '../wire/to-process.js';
 import type { Addresses } from './addresses.js';
 import type { Session, SessionListener } from './session.js';
 
+const LOOK_AROUND_MS = 450;
 // A tick is a quarter of a second. The numbers are those of the Java client.
-const SUSPECT_TICKS = 3;
 const CANDIDATES_AT_ONCE = 3;
 const CANDIDATE_SILENT_TICKS = 12;
 const PREPARE_TICKS = 40;
@@ -67,6 +67,7 @@ interface Search {
 export class RouteChooser {
   readonly #searches = new Map<Reason, Search>();
   #answerTimer: ReturnType<typeof setTimeout> | undefined;
+  #silenceTimer: ReturnType<typeof setTimeout> | undefined;
   #ticks = 0;
   #trustsUntilTick = 0;
   #declinesUntilTick = 0;
@@ -136,6 +137,7 @@ export class RouteChooser {
   }
 
   onSessionEnded(): void {
+    clearTimeout(this.#silenceTimer);
     this.#ticksToHop = this.#ticksToScout = this.#scoutRestTicks = 0;
     this.#outOfTouch = [];
     for (const reason of [...this.#searches.keys()]) this.#end(reason);
@@ -148,14 +150,21 @@ export class RouteChooser {
     if (this.#outOfTouch.length > 0 && !this.#searches.has('outOfTouch')) this.#scoutIfDue();
     const others = this.addresses.allBut(present.url);
     if (others.length === 0) return;
-    if (
-      present.unheardTicks >= SUSPECT_TICKS + this.traveller.dialTicks() / 2 &&
-      this.#ticks >= this.#trustsUntilTick
-    ) {
+    const isSilent = () => present.unheardTicks >= 1 + this.traveller.dialTicks() / 2;
+    if (!isSilent() || this.#ticks < this.#trustsUntilTick) return;
+    const lookAround = () => {
+      if (!isSilent()) return;
       // Candidates must not add much to an overload.
       this.#trustsUntilTick = this.#ticks + PREPARE_TICKS;
       this.#begin('silence', others.slice(0, CANDIDATES_AT_ONCE));
-    }
+    };
+    // The process may itself have been blocked. So a first probe gets its time, and a second timer lets it read what has come.
+    const leastMs = present.unheardTicks === 1 ? LOOK_AROUND_MS / 2 : 0;
+    clearTimeout(this.#silenceTimer);
+    this.#silenceTimer = setTimeout(
+      () => (this.#silenceTimer = setTimeout(lookAround)),
+      Math.max(leastMs, present.heardAtMs + LOOK_AROUND_MS - performance.now()),
+    );
   }
 
   /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */

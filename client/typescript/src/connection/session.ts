@@ -32,6 +32,7 @@ export class Session {
   silentTicks = 0;
   /** Since any packet came, which need not be a sign of life. */
   unheardTicks = 0;
+  heardAtMs = 0;
   ageTicks = 0;
 
   #outbox = new Writer();
@@ -102,6 +103,7 @@ export class Session {
 
   #onPacket(packet: Uint8Array): void {
     this.unheardTicks = 0;
+    this.heardAtMs = performance.now();
     if (!this.#gathering) return this.#handleAll([packet]);
     this.#gathering.packets.push(packet);
     // The timers of a hidden page are late.

@@ -158,6 +158,13 @@ export class Shortcuts implements Surroundings {
     this.#close(shortcut);
   }
 
+  /** Ends the shortcuts to the group's former leader. It may be dead, and their transactions would wait for its silence to show. */
+  onNewLeader(group: number): void {
+    for (const shortcut of this.#byGateway.values()) {
+      if (shortcut.shares.some((share) => this.#groupOf.get(share) === group)) this.onOtherEra(shortcut);
+    }
+  }
+
   #rest(gateway: string): void {
     this.#restsUntilMs.set(gateway, performance.now() + REST_MS * (1 + Math.random()));
   }

@@ -260,6 +260,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         intake.onSessionLost();
     }
 
+    @Override
+    public void onNewLeader(int group) {
+        shortcuts.onNewLeader(share -> views.isInGroup(share, group));
+    }
+
     private boolean isOpening() {
         return openings.isAsking();
     }

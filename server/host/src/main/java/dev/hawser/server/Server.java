@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -43,6 +42,7 @@ import dev.hawser.server.placement.Merger;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
 import dev.hawser.server.store.history.HistoryReport;
 import dev.hawser.server.store.history.HistoryService;
@@ -98,7 +98,7 @@ public final class Server {
     private final Witnesses witnesses;
     private final Deletions deletions;
     private final RoundTrips roundTrips;
-private final Placer placer;
+    private final Placer placer;
     private final Merger merger;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
@@ -151,7 +151,7 @@ private final Placer placer;
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         roundTrips = new RoundTrips(control, courier);
-placer = new Placer(control, roundTrips);
+        placer = new Placer(control, roundTrips);
         merger = new Merger(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
@@ -327,7 +327,9 @@ placer = new Placer(control, roundTrips);
         var mailbox = new ServerMailbox(
                 paths,
                 control.slowLeaders(),
-                keepingUp, roundTrips, heartbeats,
+                keepingUp,
+                roundTrips,
+                heartbeats,
                 control.client(),
                 deletions,
                 survey,
@@ -362,8 +364,8 @@ placer = new Placer(control, roundTrips);
         reconcile();
         if (replicas != null) {
             timekeeper.tick();
-roundTrips.tick();
-placer.tick(replicas.leadsDirectory());
+            roundTrips.tick();
+            placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
             keepingUp.tick(replicas.statuses());

@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -9,6 +8,7 @@ import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
+import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
 import java.util.function.IntConsumer;
 
@@ -17,7 +17,8 @@ record ServerMailbox(
         Paths paths,
         SlowLeaders slowLeaders,
 
-        KeepingUp keepingUp, RoundTrips roundTrips,
+        KeepingUp keepingUp,
+        RoundTrips roundTrips,
         Heartbeats heartbeats,
         DirectoryClient client,
         Deletions deletions,
@@ -58,9 +59,11 @@ record ServerMailbox(
             keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
-        } else if (message instanceof ToServer.Ping ping) { roundTrips.onPing(from, ping);
-} else if (message instanceof ToServer.Pong pong) { roundTrips.onPong(from, pong);
-} else if (message instanceof ToServer.Gaps gaps) {
+        } else if (message instanceof ToServer.Ping ping) {
+            roundTrips.onPing(from, ping);
+        } else if (message instanceof ToServer.Pong pong) {
+            roundTrips.onPong(from, pong);
+        } else if (message instanceof ToServer.Gaps gaps) {
             paths.onGaps(from, gaps);
         } else if (message instanceof ToServer.Flushed flushed) {
             witnesses.onFlushed(from, flushed);

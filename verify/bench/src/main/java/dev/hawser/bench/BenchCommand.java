@@ -235,7 +235,7 @@ public final class BenchCommand implements Callable<Integer> {
                 "--machines runs peak, without --fault or --part");
         require(crowd.machines > 0 || crowd.after.isZero(), "--then needs --machines");
         require(!remote.loadOnly || !isLocal, "--load-only needs --connect");
-        
+
         require(kind == Plan.Kind.PEAK || fault != Plan.Fault.OVERLOAD, "--fault overload needs the open loop of peak");
         require(
                 kind == Plan.Kind.PEAK || fault != Plan.Fault.LOSE_GROUP,

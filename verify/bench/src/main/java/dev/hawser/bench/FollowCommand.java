@@ -1,6 +1,5 @@
 package dev.hawser.bench;
 
-import picocli.CommandLine.Option;
 import dev.hawser.Hawser;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Strike;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
@@ -35,9 +35,9 @@ final class FollowCommand implements Callable<Integer> {
     private final RemoteOptions remote = new RemoteOptions();
 
     @Option(names = "--store", description = "This machine has a store, so ask again who leads just before a strike.")
-private boolean hasStore;
+    private boolean hasStore;
 
-@Spec
+    @Spec
     private @Nullable CommandSpec spec;
 
     @Override
@@ -55,7 +55,7 @@ private boolean hasStore;
     private void follow(Hawser hawser, Meeting meeting, PrintWriter out) {
         Plan plan = meeting.await(Meeting.Stage.READY);
         Plan.Fault fault = plan.fault();
-        List<Integer> victims = fault != null  && fault.strikesServers()
+        List<Integer> victims = fault != null && fault.strikesServers()
                 ? Placement.of(hawser, plan.workload()).victimsOf(fault)
                 : List.of();
         meeting.await(Meeting.Stage.STARTING);
@@ -64,21 +64,23 @@ private boolean hasStore;
         Waits.until(timetable.measureNanos());
         out.println("measuring");
         if (fault == Plan.Fault.RESTART_SERVERS) {
-for (int i = 0; i < victims.size(); i++) {
- Waits.until(Strike.of(fault, timetable).turnNanos(i, victims.size()));
- out.println("restart " + victims.get(i));
-}
-} else if (fault != null && !victims.isEmpty()) {
-Strike strike = Strike.of(fault, timetable);
-Waits.until(strike.askNanos());
-if (hasStore) { victims = Placement.of(hawser, plan.workload()).victimsOf(fault); }
-String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
-Waits.until(strike.fromNanos());
-out.println("strike " + ids);
-Waits.until(strike.untilNanos());
-out.println("restore " + ids);
-}
-if (fault == Plan.Fault.ADD_STORES) {
+            for (int i = 0; i < victims.size(); i++) {
+                Waits.until(Strike.of(fault, timetable).turnNanos(i, victims.size()));
+                out.println("restart " + victims.get(i));
+            }
+        } else if (fault != null && !victims.isEmpty()) {
+            Strike strike = Strike.of(fault, timetable);
+            Waits.until(strike.askNanos());
+            if (hasStore) {
+                victims = Placement.of(hawser, plan.workload()).victimsOf(fault);
+            }
+            String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            Waits.until(strike.fromNanos());
+            out.println("strike " + ids);
+            Waits.until(strike.untilNanos());
+            out.println("restore " + ids);
+        }
+        if (fault == Plan.Fault.ADD_STORES) {
             Waits.until(Strike.of(fault, timetable).fromNanos());
             out.println("grow");
         }

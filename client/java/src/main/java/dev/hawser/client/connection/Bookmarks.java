@@ -1,6 +1,7 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.wire.SignedBookmark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,19 @@ final class Bookmarks {
             }
         }
         return true;
+    }
+
+    /** Returns the groups that these show to have had an election. */
+    List<Integer> groupsInANewEra(List<SignedBookmark> bookmarks) {
+        List<Integer> groups = new ArrayList<>(0);
+        for (SignedBookmark news : bookmarks) {
+            if (!isOfKnownEra(news)
+                    && byGroup.containsKey(news.group())
+                    && news.index() > known(news.group()).index()) {
+                groups.add(news.group());
+            }
+        }
+        return groups;
     }
 
     /** The next main session gets all of them in its hello. */

@@ -367,9 +367,11 @@ public final class Connection {
         } else if (message instanceof ToProcess.Gateways gateways) {
             onGateways(from, gateways.addresses());
         } else if (message instanceof ToProcess.Bookmarks brought) {
+            List<Integer> elected = bookmarks.groupsInANewEra(brought.bookmarks());
             if (!bookmarks.noteFromMainSession(brought.bookmarks())) {
                 abandon(from, "it has entered another era, and has yet to check what a shortcut has brought");
             }
+            elected.forEach(listener::onNewLeader);
         } else if (message instanceof ToProcess.Pulse pulse) {
             probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
@@ -534,6 +536,8 @@ public final class Connection {
         void onMovingAsAsked();
 
         void onSessionLost();
+
+        void onNewLeader(int group);
 
         /** A gateway has ended or declined a session. Another is tried, unless the listener closes the connection. */
         void onRejected(Problem problem);

@@ -248,7 +248,9 @@ final class RouteChooser {
         return Math.max(
                         heardAtMicros + tuning.silence().lookAroundMicros(),
                         askedAtMicros + tuning.silence().lookAroundMicros() / 2)
-                + 2 * connection.probes().roundTripMicros();
+                + 2 * connection.probes().roundTripMicros()
+                // A frame that comes in pieces shows a slow link, which has longer gaps.
+                + (present.isInsideFrame() ? tuning.tickMicros() / 2 : 0);
     }
 
     private void onSilence() {

@@ -75,6 +75,10 @@ final class Session implements Link.Listener {
         return ageTicks;
     }
 
+    boolean isInsideFrame() {
+        return frameStartTick >= 0;
+    }
+
     boolean isCongested() {
         return link.isCongested();
     }

@@ -364,6 +364,11 @@ public final class Views {
                 .toList();
     }
 
+    public boolean isInGroup(int id, int group) {
+        var share = byId.get(id);
+        return share != null && share.group == group;
+    }
+
     @Nullable
     LiveShare named(String name) {
         return byName.get(name);

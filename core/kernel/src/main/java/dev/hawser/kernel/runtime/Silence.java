@@ -8,7 +8,7 @@ package dev.hawser.kernel.runtime;
  *
  * <pre>
  *   0.4 s   a leader that has not announced itself is doubted. If all groups are silent, the gateway suspects itself
- *   0.5 s   a process asks other gateways
+ *   0.4 s   a process asks other gateways
  *   0.8 s   messages to a server go by way of a third
  *   1.0 s   a connection between servers is made anew, and a leader is doubted whatever it announces
  *   1.5 s   a server is down, and a gateway that hears no group sends its processes away. A process gives up its link
@@ -98,7 +98,7 @@ public record Silence(long tickMicros, long probeMicros) {
 
     /** Returns when a process that has had no packet at all asks other gateways. */
     public long lookAroundMicros() {
-        return 2 * probeMicros;
+        return probeMicros * 3 / 2;
     }
 
     /** Returns when a process on a fast network gives up its link. */

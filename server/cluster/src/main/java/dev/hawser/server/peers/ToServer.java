@@ -167,17 +167,21 @@ public sealed interface ToServer extends Message {
     }
 
     /** Times a round trip from a store, and tells what such round trips have shown of that store, or 0. */
-record Ping(long sentAtMicros, long latencyMicros) implements ToServer {
-@Override
-public void write(ByteWriter out) { out.writeByte(90).writeLong(sentAtMicros).writeVarint(latencyMicros); }
-}
+    record Ping(long sentAtMicros, long latencyMicros) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(90).writeLong(sentAtMicros).writeVarint(latencyMicros);
+        }
+    }
 
-record Pong(long sentAtMicros) implements ToServer {
-@Override
-public void write(ByteWriter out) { out.writeByte(91).writeLong(sentAtMicros); }
-}
+    record Pong(long sentAtMicros) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(91).writeLong(sentAtMicros);
+        }
+    }
 
-/** Asks a server how far the groups that it leads have committed. */
+    /** Asks a server how far the groups that it leads have committed. */
     record AskCommitted(long request) implements ToServer {
         @Override
         public void write(ByteWriter out) {
@@ -381,8 +385,8 @@ public void write(ByteWriter out) { out.writeByte(91).writeLong(sentAtMicros); }
             case 50 -> Flushed.readFields(in);
             case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));
             case 90 -> new Ping(in.readLong(), in.readVarint());
-case 91 -> new Pong(in.readLong());
-case 52 -> new AskCommitted(in.readVarint());
+            case 91 -> new Pong(in.readLong());
+            case 52 -> new AskCommitted(in.readVarint());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
             case 58 -> new DirectoryLost();

@@ -68,23 +68,27 @@ final class LeaderChoice {
     /** Returns a step, which the caller must take. */
     Optional<Step> next(Layout layout, Planner.Health health) {
         return layout.groups().stream()
-                .flatMap(group -> keepSuccessor(group, layout, health).or(() -> beginTrial(group, layout, health)).stream())
+                .flatMap(group ->
+                        keepSuccessor(group, layout, health).or(() -> beginTrial(group, layout, health)).stream())
                 .findFirst();
     }
 
     /** Otherwise a store that comes back would be handed the lead again, for no gain and before its code is compiled. */
     private Optional<Step> keepSuccessor(GroupEntry group, Layout layout, Planner.Health health) {
         int leader = leaderOf(group);
-        if (health.available().contains(group.preferredLeader()) || !candidates(group, layout, health).contains(leader)) {
+        if (health.available().contains(group.preferredLeader())
+                || !candidates(group, layout, health).contains(leader)) {
             return Optional.empty();
         }
         return Optional.of(new Step(
                 new Command.Prefer(group.number(), leader),
-                "Leaving the lead of group %d with server %d, because server %d is away".formatted(group.number(), leader, group.preferredLeader())));
+                "Leaving the lead of group %d with server %d, because server %d is away"
+                        .formatted(group.number(), leader, group.preferredLeader())));
     }
 
     private Optional<Step> beginTrial(GroupEntry group, Layout layout, Planner.Health health) {
-        if (slowTicksByGroup.getOrDefault(group.number(), 0) < PATIENCE_TICKS || (trial != null && ticks <= trial.tick + TRIAL_TICKS)) {
+        if (slowTicksByGroup.getOrDefault(group.number(), 0) < PATIENCE_TICKS
+                || (trial != null && ticks <= trial.tick + TRIAL_TICKS)) {
             return Optional.empty();
         }
         int from = group.preferredLeader();
@@ -93,17 +97,25 @@ final class LeaderChoice {
             trial = begun;
             return new Step(
                     new Command.Prefer(group.number(), to),
-                    String.format(Locale.ROOT, "Moving the lead of group %d to server %d, because its round trips take %.1f ms, and those of server %d take %.1f",
-                            group.number(), to, begun.toMicros / 1e3, from, begun.fromMicros / 1e3));
+                    String.format(
+                            Locale.ROOT,
+                            "Moving the lead of group %d to server %d, because its round trips take %.1f ms, and those of server %d take %.1f",
+                            group.number(),
+                            to,
+                            begun.toMicros / 1e3,
+                            from,
+                            begun.fromMicros / 1e3));
         });
     }
 
     private Optional<Integer> betterLeader(GroupEntry group, Layout layout, Planner.Health health) {
-        long leadersMicros = leaderOf(group) == group.preferredLeader() ? roundTrips.latencyMicros(group.preferredLeader()) : 0;
+        long leadersMicros =
+                leaderOf(group) == group.preferredLeader() ? roundTrips.latencyMicros(group.preferredLeader()) : 0;
         return candidates(group, layout, health).stream()
                 .filter(store -> roundTrips.latencyMicros(store) > 0)
                 .min(Comparator.comparingLong(roundTrips::latencyMicros))
-                .filter(store -> leadersMicros > FACTOR * (roundTrips.latencyMicros(store) + burdenMicros) + NOTICEABLE_MICROS);
+                .filter(store ->
+                        leadersMicros > FACTOR * (roundTrips.latencyMicros(store) + burdenMicros) + NOTICEABLE_MICROS);
     }
 
     private List<Integer> candidates(GroupEntry group, Layout layout, Planner.Health health) {
@@ -111,7 +123,8 @@ final class LeaderChoice {
             return List.of();
         }
         return group.wanted().stream()
-                .filter(store -> health.steady().contains(store) && !health.slow().contains(store))
+                .filter(store ->
+                        health.steady().contains(store) && !health.slow().contains(store))
                 .filter(store -> layout.leadersOn(store) == 0 && paths.isFitToLead(store, group.number()))
                 .filter(store -> layout.activeStores().contains(store))
                 .toList();

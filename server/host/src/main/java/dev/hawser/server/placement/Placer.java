@@ -1,7 +1,5 @@
 package dev.hawser.server.placement;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
@@ -12,8 +10,10 @@ import dev.hawser.server.peers.Paths;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -34,9 +34,9 @@ public final class Placer {
     private static final int STEPS_REMEMBERED = 10;
 
     /** A machine reboots in less time. Until its replicas have moved, its groups are one crash from an outage. */
-private static final int LOST_AFTER_TICKS = 1_800;
+    private static final int LOST_AFTER_TICKS = 1_800;
 
-/** A step, and how long ago it began. */
+    /** A step, and how long ago it began. */
     public record PastStep(long ageMicros, String description) {}
 
     private record Situation(Layout layout, Planner.Health health) {}
@@ -46,24 +46,33 @@ private static final int LOST_AFTER_TICKS = 1_800;
     private final Control control;
     private final Deque<Begun> begun = new ArrayDeque<>();
     private final LeaderChoice leaders;
-private final Map<Integer, Long> awayTicksByServer = new TreeMap<>();
-private @Nullable Situation inOrder;
+    private final Map<Integer, Long> awayTicksByServer = new TreeMap<>();
+    private @Nullable Situation inOrder;
     private boolean submitting;
 
-    public Placer(Control control, RoundTrips roundTrips) { this.control = control;
-leaders = new LeaderChoice(control.paths(), roundTrips); }
+    public Placer(Control control, RoundTrips roundTrips) {
+        this.control = control;
+        leaders = new LeaderChoice(control.paths(), roundTrips);
+    }
 
-/** Keeps track of how long stores have been away, and leaders slow. */
-public void tick(boolean isLeading) {
-Directory directory = control.copy().latest();
-if (directory == null) { return; }
-for (ServerEntry server : directory.layout().servers()) {
-  int id = server.id();
-  if (control.paths().takesReplicas(id) || control.paths().hasWayRoundTo(id)) { awayTicksByServer.remove(id); }
-  else { awayTicksByServer.merge(id, 1L, Long::sum); }
-}
-if (isLeading) { leaders.tick(directory.layout(), health(directory.layout())); }
-}
+    /** Keeps track of how long stores have been away, and leaders slow. */
+    public void tick(boolean isLeading) {
+        Directory directory = control.copy().latest();
+        if (directory == null) {
+            return;
+        }
+        for (ServerEntry server : directory.layout().servers()) {
+            int id = server.id();
+            if (control.paths().takesReplicas(id) || control.paths().hasWayRoundTo(id)) {
+                awayTicksByServer.remove(id);
+            } else {
+                awayTicksByServer.merge(id, 1L, Long::sum);
+            }
+        }
+        if (isLeading) {
+            leaders.tick(directory.layout(), health(directory.layout()));
+        }
+    }
 
     /** Returns the last steps that this server has begun, the newest first. */
     public List<PastStep> steps() {
@@ -76,9 +85,9 @@ if (isLeading) { leaders.tick(directory.layout(), health(directory.layout())); }
     void proceed(boolean isLeading) {
         Directory directory = control.copy().latest();
         if (isLeading && directory != null && !submitting) {
-Layout layout = directory.layout();
-Planner.Health health = health(layout);
-neededStep(layout, health).or(() -> leaders.next(layout, health)).ifPresent(step -> {
+            Layout layout = directory.layout();
+            Planner.Health health = health(layout);
+            neededStep(layout, health).or(() -> leaders.next(layout, health)).ifPresent(step -> {
                 note(step);
                 submit(step.command());
             });
@@ -114,16 +123,16 @@ neededStep(layout, health).or(() -> leaders.next(layout, health)).ifPresent(step
         return new Planner.Health(
                 those(layout, paths::isSteady),
                 those(layout, paths::takesReplicas),
-those(layout, this::isLost),
+                those(layout, this::isLost),
                 those(layout, control.slowLeaders()::isSlow),
                 new Rooms(layout, paths).misfits());
     }
 
     private boolean isLost(int store) {
-return awayTicksByServer.getOrDefault(store, 0L) >= LOST_AFTER_TICKS;
-}
+        return awayTicksByServer.getOrDefault(store, 0L) >= LOST_AFTER_TICKS;
+    }
 
-private static Set<Integer> those(Layout layout, IntPredicate test) {
+    private static Set<Integer> those(Layout layout, IntPredicate test) {
         return layout.servers().stream()
                 .map(ServerEntry::id)
                 .filter(test::test)

@@ -53,7 +53,9 @@ public final class RoundTrips {
         List<Member> peers = peersIn(directory.layout());
         long[] toGateways = sortedMicros(peers, Member::gateway);
         long[] toStores = sortedMicros(peers, Member::store);
-        long latency = toGateways.length == 0 || toStores.length == 0 ? 0 : toGateways[(toGateways.length - 1) / 2] + toStores[0];
+        long latency = toGateways.length == 0 || toStores.length == 0
+                ? 0
+                : toGateways[(toGateways.length - 1) / 2] + toStores[0];
         latencyByStore.put(control.self(), latency);
         var ping = new ToServer.Ping(control.loop().nowMicros(), latency);
         peers.forEach(peer -> courier.send(Mailbox.ofServer(peer.id()), ping));

@@ -35,6 +35,7 @@ final class Election {
     private final Map<Integer, Long> incarnations = new TreeMap<>();
     private @Nullable Ballots ballots;
     private long deadlineMicros;
+    private long staggerMicros;
     private int lostInARow;
     private int votesBeingSynced;
     private boolean hasReportedLoss;
@@ -93,7 +94,8 @@ final class Election {
             }
             rank += voter == raft.leader() ? 0 : 1;
         }
-        deadlineMicros = context.listenedMicros() + timeoutMicros() + rank * context.settings.heartbeatMicros();
+        staggerMicros = rank * context.settings.heartbeatMicros();
+        deadlineMicros = context.listenedMicros() + timeoutMicros() + staggerMicros;
         if (raft.leader() != 0) {
             lostInARow = 0;
         }
@@ -180,10 +182,24 @@ final class Election {
             context.sendWhenSynced(candidate, new Message.Abstention(request.round()));
         } else if (isPoll || !vote.granted()) {
             context.send(candidate, vote);
+            if (isPoll && request.last().isBefore(raft.log().last())) {
+                standInPlaceOfAnother();
+            }
         } else {
             context.sendWhenSynced(candidate, vote);
             ballots = null;
             afterSyncingVote(this::waitForLeader);
+        }
+    }
+
+    /** A candidate with a shorter log cannot win, so there is no vote to split, and no reason to wait for this replica's turn. */
+    private void standInPlaceOfAnother() {
+        if (context.listenedMicros() + context.settings.heartbeatMicros() >= deadlineMicros - staggerMicros
+                && staggerMicros > 0
+                && ballots == null) {
+            staggerMicros = 0;
+            deadlineMicros = context.listenedMicros();
+            tick();
         }
     }
 

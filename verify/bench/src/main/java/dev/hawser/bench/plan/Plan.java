@@ -70,7 +70,11 @@ public record Plan(
     /** The events that can be added to a run. */
     public enum Fault {
         FREEZE_SERVER,
-        KILL_SERVER, FREEZE_FOLLOWER, EMPTY_FOLLOWER, FREEZE_GATEWAY, RESTART_SERVERS,
+        KILL_SERVER,
+        FREEZE_FOLLOWER,
+        EMPTY_FOLLOWER,
+        FREEZE_GATEWAY,
+        RESTART_SERVERS,
         PAUSE_CONSOLES,
         RECONNECT,
         OVERLOAD,
@@ -80,12 +84,13 @@ public record Plan(
         MOVE_HOT_SHARE,
         ADD_STORES;
 
-        
-
         /** Those that strike servers do so with the help of {@code hawser bench follow} on the servers' machines. */
-        public boolean strikesServers() { return this == SLOW_SERVER || freezesServers() || endsServers(); }
+        public boolean strikesServers() {
+            return this == SLOW_SERVER || freezesServers() || endsServers();
+        }
 
-public boolean freezesServers() { return this == FREEZE_SERVER || this == FREEZE_FOLLOWER || this == FREEZE_GATEWAY || this == LOSE_GROUP;
+        public boolean freezesServers() {
+            return this == FREEZE_SERVER || this == FREEZE_FOLLOWER || this == FREEZE_GATEWAY || this == LOSE_GROUP;
         }
 
         public boolean endsServers() {

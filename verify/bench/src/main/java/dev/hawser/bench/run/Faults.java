@@ -6,13 +6,10 @@ import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Plan;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
-
 import dev.hawser.launch.Signals;
 
-
 /** The events that can be added to a run, each timed as a fraction of the measured time. */
-record Faults(
-        Timetable timetable, Drivers drivers,  Measurements measurements, Audience audience) {
+record Faults(Timetable timetable, Drivers drivers, Measurements measurements, Audience audience) {
     private static final double STRIKE_AT = 1.0 / 3;
     private static final double PAUSE_AT = 0.05;
     private static final double WAKE_AT = 0.9;
@@ -22,8 +19,7 @@ record Faults(
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
-            default ->
-                throw new IllegalArgumentException(fault + " has a class of its own");
+            default -> throw new IllegalArgumentException(fault + " has a class of its own");
         }
     }
 

@@ -5,12 +5,7 @@ import dev.hawser.Hawser;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.ServerProcess;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The servers that a run has started for itself, of which there are none if it was given a cluster. */
 record LocalServers(List<ServerProcess> all, Hawser hawser) {

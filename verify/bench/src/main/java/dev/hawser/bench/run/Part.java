@@ -101,7 +101,7 @@ public final class Part {
         }
 
         Plan.Fault fault = plan.fault();
-        ServerFault serverFault = fault != null && fault.strikesServers() 
+        ServerFault serverFault = fault != null && fault.strikesServers()
                 ? new ServerFault(fault, () -> Placement.of(hawser, plan.workload()), local, access)
                 : null;
         try (var drivers = new Drivers(plan, access, settings);

@@ -26,11 +26,15 @@ import java.util.stream.Stream;
  *
  * @param addresses of the store servers, by id
  * @param gateways the servers that are only gateways
-* @param replicas the servers of each group, its leader first
+ * @param replicas the servers of each group, its leader first
  * @param groups the group of each of the workload's shares
  */
 public record Placement(
-        Map<Integer, String> addresses, List<Integer> gateways, Map<Integer, List<Integer>> replicas, List<Integer> groups, int hotGroup) {
+        Map<Integer, String> addresses,
+        List<Integer> gateways,
+        Map<Integer, List<Integer>> replicas,
+        List<Integer> groups,
+        int hotGroup) {
     private static final int DIRECTORY = 0;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -46,20 +50,26 @@ public record Placement(
             replicas.put(group.path("group").asInt(), servers);
         }
         Map<Integer, String> addresses = new TreeMap<>();
-List<Integer> gateways = new ArrayList<>();
+        List<Integer> gateways = new ArrayList<>();
         for (JsonNode server : status.path("servers")) {
             if (server.path("roles")
                     .valueStream()
                     .anyMatch(role -> role.asText().equals("store"))) {
                 addresses.put(server.path("id").asInt(), server.path("address").asText());
-            } else { gateways.add(server.path("id").asInt()); }
+            } else {
+                gateways.add(server.path("id").asInt());
+            }
         }
         Map<String, Integer> groupOf = groupsByName(workload.prefix(), arguments -> ask(hawser, "shares", arguments));
         List<Integer> groups = workload.shares().stream()
                 .map(share -> Objects.requireNonNull(groupOf.get(share), share))
                 .toList();
         return new Placement(
-                addresses, gateways, replicas, groups, groups.get(workload.hotShare().orElse(0)));
+                addresses,
+                gateways,
+                replicas,
+                groups,
+                groups.get(workload.hotShare().orElse(0)));
     }
 
     /** Every machine asks at the same moment, and a gateway takes only so many of these questions at once. */
@@ -101,20 +111,24 @@ List<Integer> gateways = new ArrayList<>();
     public List<Integer> victimsOf(Plan.Fault fault) {
         return switch (fault) {
             case FREEZE_SERVER, KILL_SERVER -> hotReplicas().subList(0, 1);
-case FREEZE_FOLLOWER, EMPTY_FOLLOWER -> firstOf(hotReplicas().stream().skip(1), fault, "several replicas");
-case FREEZE_GATEWAY -> firstOf(gateways.stream(), fault, "a server that is only a gateway");
-case RESTART_SERVERS -> Stream.concat(hotReplicas().stream().sorted(), gateways.stream().limit(1)).toList();
-case SLOW_SERVER -> List.of(slowServer());
+            case FREEZE_FOLLOWER, EMPTY_FOLLOWER ->
+                firstOf(hotReplicas().stream().skip(1), fault, "several replicas");
+            case FREEZE_GATEWAY -> firstOf(gateways.stream(), fault, "a server that is only a gateway");
+            case RESTART_SERVERS ->
+                Stream.concat(hotReplicas().stream().sorted(), gateways.stream().limit(1))
+                        .toList();
+            case SLOW_SERVER -> List.of(slowServer());
             case LOSE_GROUP -> majorityOfOneGroup();
             default -> List.copyOf(addresses.keySet());
         };
     }
 
     private static List<Integer> firstOf(Stream<Integer> servers, Plan.Fault fault, String need) {
-return List.of(servers.findFirst().orElseThrow(() -> new RunFailedException("--fault " + fault + " needs " + need + ".")));
-}
+        return List.of(servers.findFirst()
+                .orElseThrow(() -> new RunFailedException("--fault " + fault + " needs " + need + ".")));
+    }
 
-/** Returns the workload's shares whose groups have no majority without these servers. */
+    /** Returns the workload's shares whose groups have no majority without these servers. */
     List<Integer> sharesLostWith(List<Integer> servers) {
         List<Integer> lost = groupsLostWith(servers);
         return IntStream.range(0, groups.size())

@@ -43,7 +43,7 @@ final class ServerFault {
         victims = placement.get().victimsOf(fault);
         this.placement = placement;
         this.servers = servers;
-List<ServerProcess> ownVictims = servers.withIds(victims);
+        List<ServerProcess> ownVictims = servers.withIds(victims);
         slowServer = fault == Plan.Fault.SLOW_SERVER && !ownVictims.isEmpty()
                 ? new SlowServer(ownVictims.get(0), servers.all())
                 : null;
@@ -52,45 +52,53 @@ List<ServerProcess> ownVictims = servers.withIds(victims);
     /** Runs the fault's course. One part is enough to ask the cluster when its groups have leaders again. */
     void cause(Timetable timetable, Drivers drivers, Measurements measurements, Audience audience, boolean asks) {
         Strike strike = Strike.of(fault, timetable);
-measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
-measurements.note(Figure.FAULT_END_SECONDS, timetable.secondsAt(strike.untilNanos()));
-Waits.until(strike.askNanos());
-switch (fault) {
-case SLOW_SERVER, LOSE_GROUP, RESTART_ALL -> causeOutage(strike, timetable, drivers, measurements, audience, asks);
-case RESTART_SERVERS -> {
- measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
- restartInTurn(strike, audience);
-}
-default -> {
- measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.fromNanos()));
- loseOne(strike, audience);
-}
-}
-}
+        measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
+        measurements.note(Figure.FAULT_END_SECONDS, timetable.secondsAt(strike.untilNanos()));
+        Waits.until(strike.askNanos());
+        switch (fault) {
+            case SLOW_SERVER, LOSE_GROUP, RESTART_ALL ->
+                causeOutage(strike, timetable, drivers, measurements, audience, asks);
+            case RESTART_SERVERS -> {
+                measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
+                restartInTurn(strike, audience);
+            }
+            default -> {
+                measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.fromNanos()));
+                loseOne(strike, audience);
+            }
+        }
+    }
 
-private void restartInTurn(Strike strike, Audience audience) {
-for (ServerProcess server : servers.withIds(victims)) {
- Waits.until(strike.turnNanos(victims.indexOf(server.id()), victims.size()));
- audience.onNews("Restarting " + server);
- server.stop();
- server.start();
- server.awaitReady();
-}
-}
+    private void restartInTurn(Strike strike, Audience audience) {
+        for (ServerProcess server : servers.withIds(victims)) {
+            Waits.until(strike.turnNanos(victims.indexOf(server.id()), victims.size()));
+            audience.onNews("Restarting " + server);
+            server.stop();
+            server.start();
+            server.awaitReady();
+        }
+    }
 
-private void loseOne(Strike strike, Audience audience) {
-if (!servers.all().isEmpty()) {
- ServerProcess victim = servers.withIds(placement.get().victimsOf(fault)).get(0);
- Waits.until(strike.fromNanos());
- audience.onNews((fault.freezesServers() ? "Freezing " : "Killing ") + victim);
- strike(victim);
- Waits.until(strike.untilNanos());
- audience.onNews("Bringing back " + victim);
- restore(victim);
-}
-}
+    private void loseOne(Strike strike, Audience audience) {
+        if (!servers.all().isEmpty()) {
+            ServerProcess victim =
+                    servers.withIds(placement.get().victimsOf(fault)).get(0);
+            Waits.until(strike.fromNanos());
+            audience.onNews((fault.freezesServers() ? "Freezing " : "Killing ") + victim);
+            strike(victim);
+            Waits.until(strike.untilNanos());
+            audience.onNews("Bringing back " + victim);
+            restore(victim);
+        }
+    }
 
-private void causeOutage(Strike strike, Timetable timetable, Drivers drivers, Measurements measurements, Audience audience, boolean asks) {
+    private void causeOutage(
+            Strike strike,
+            Timetable timetable,
+            Drivers drivers,
+            Measurements measurements,
+            Audience audience,
+            boolean asks) {
         Set<Integer> lostShares =
                 fault == Plan.Fault.LOSE_GROUP ? Set.copyOf(placement.get().sharesLostWith(victims)) : Set.of();
         long watchNanos = strike.fromNanos() + (lostShares.isEmpty() ? 0 : NOTICING_NANOS);
@@ -101,11 +109,14 @@ private void causeOutage(Strike strike, Timetable timetable, Drivers drivers, Me
         Waits.until(strike.fromNanos());
         audience.onNews(fault + " strikes servers " + victims
                 + (lostShares.isEmpty() ? "" : ", and takes " + lostShares.size() + " shares away"));
-        AtOnce.map(servers.withIds(victims), server -> { strike(server); return server; });
+        AtOnce.map(servers.withIds(victims), server -> {
+            strike(server);
+            return server;
+        });
         Waits.until(strike.untilNanos());
         audience.onNews("Bringing back servers " + victims);
         servers.withIds(victims).forEach(this::restore);
-measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
+        measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
         AtOnce.run(
                 () -> drivers.take(Step.at(Step.Kind.CATCH_UP, strike.untilNanos()), Double.class)
                         .forEach(millis -> measurements.note(Figure.CURRENT_AGAIN_MILLIS, millis)),
@@ -117,14 +128,28 @@ measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.until
     }
 
     private void strike(ServerProcess server) {
-if (slowServer != null) { slowServer.slowDown(); } else if (fault.freezesServers()) { server.freeze(); } else if (fault == Plan.Fault.EMPTY_FOLLOWER) { server.wipe(); } else { server.kill(); }
-}
+        if (slowServer != null) {
+            slowServer.slowDown();
+        } else if (fault.freezesServers()) {
+            server.freeze();
+        } else if (fault == Plan.Fault.EMPTY_FOLLOWER) {
+            server.wipe();
+        } else {
+            server.kill();
+        }
+    }
 
-private void restore(ServerProcess server) {
-if (slowServer != null) { slowServer.restore(); } else if (fault.freezesServers()) { server.thaw(); } else { server.start(); }
-}
+    private void restore(ServerProcess server) {
+        if (slowServer != null) {
+            slowServer.restore();
+        } else if (fault.freezesServers()) {
+            server.thaw();
+        } else {
+            server.start();
+        }
+    }
 
-/**
+    /**
      * Returns when the question was asked that first found a leader in every group. A slow answer therefore makes the
      * recovery seem longer, and never shorter.
      */

@@ -16,10 +16,12 @@ import org.junit.jupiter.api.Test;
 class BestLeaderTest {
     private static final int ROUND_TRIP_MICROS = 2_700;
 
-    private final Scenario story = new Scenario(Shapes.of(Shape.plain(3, 3, 1), 2, ROUND_TRIP_MICROS / 2, StoreSettings.DEFAULT)
-            .with(ReplicationSettings.defaults().withSizes(8 << 10, 512)));
+    private final Scenario story =
+            new Scenario(Shapes.of(Shape.plain(3, 3, 1), 2, ROUND_TRIP_MICROS / 2, StoreSettings.DEFAULT)
+                    .with(ReplicationSettings.defaults().withSizes(8 << 10, 512)));
     private final List<SimulatedServer> stores = story.cluster.stores();
-    private final Writers writers = new Writers(story, 1).repeat("count", (writer, tx) -> writer.rewrite(tx, "share0", "n"));
+    private final Writers writers =
+            new Writers(story, 1).repeat("count", (writer, tx) -> writer.rewrite(tx, "share0", "n"));
     private final SimulatedServer first = leader();
 
     @AfterEach
@@ -29,7 +31,8 @@ class BestLeaderTest {
 
     @Test
     void theLeadLeavesAStoreWithTwiceTheRoundTripAndFollowsLaterChanges() {
-        SimulatedServer best = stores.stream().filter(store -> store != first).toList().get(1);
+        SimulatedServer best =
+                stores.stream().filter(store -> store != first).toList().get(1);
         slowAllBut(best);
         assertThat(handOversIn(16, () -> {})).isEqualTo(1);
         assertThat(leader()).isEqualTo(best);
@@ -75,7 +78,9 @@ class BestLeaderTest {
     }
 
     private void slowAllBut(SimulatedServer best) {
-        stores.forEach(store -> story.cluster.meshes().makeLate(store.id(), store == best ? 0 : store == leader() ? ROUND_TRIP_MICROS : 300));
+        stores.forEach(store -> story.cluster
+                .meshes()
+                .makeLate(store.id(), store == best ? 0 : store == leader() ? ROUND_TRIP_MICROS : 300));
     }
 
     private int handOversIn(int seconds, Runnable eachSecond) {

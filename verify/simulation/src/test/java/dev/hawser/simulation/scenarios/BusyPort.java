@@ -18,12 +18,19 @@ final class BusyPort {
     final Writers hot;
 
     BusyPort(int replicas, int groups, long seed) {
-        Shape shape = Shape.plain(replicas, replicas, groups).withGatewaysOnStores().with(ReplicationSettings.defaults().withSizes(64 << 10, 8 << 10));
+        Shape shape = Shape.plain(replicas, replicas, groups)
+                .withGatewaysOnStores()
+                .with(ReplicationSettings.defaults().withSizes(64 << 10, 8 << 10));
         story = new Scenario(Shapes.of(shape, 2, shape.latencyMicros(), Shapes.alwaysCrowded()), seed);
-        gateways = Stream.generate(() -> story.cluster.addServer(false, true)).limit(2).toList();
+        gateways = Stream.generate(() -> story.cluster.addServer(false, true))
+                .limit(2)
+                .toList();
         gateways.forEach(SimulatedServer::start);
         story.cluster.awaitReady();
-        ordinary = new Writers(story, 4, gateways).repeat("ordinary", (writer, tx) -> story.shares.forEach(share -> writer.rewrite(tx, share, writer.client.name())));
+        ordinary = new Writers(story, 4, gateways)
+                .repeat(
+                        "ordinary",
+                        (writer, tx) -> story.shares.forEach(share -> writer.rewrite(tx, share, writer.client.name())));
         hot = new Writers(story, 4, gateways).repeat("hot", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
         // The seed also decides where between two ticks a fault strikes.
         story.passMillis(1_500 + seed * 37 % 250);

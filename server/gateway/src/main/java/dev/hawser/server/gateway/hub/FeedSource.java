@@ -51,6 +51,7 @@ final class FeedSource {
     private Timer trial = Timer.NONE;
     private long fedAtMicros;
     private long askedAtMicros;
+    private long dueTime;
 
     FeedSource(Loop loop, long tickMicros, Replicas replicas, GroupProgress progress, Runnable rewind) {
         this.loop = loop;
@@ -74,8 +75,9 @@ final class FeedSource {
 
     /** Hears that the leader has answered a round. What has made that answer slow, such as a huge commit, delays the follower too. */
     void onLatest() {
-        if (source != LEADER && trial.equals(Timer.NONE)) {
-            long dueTime = progress.latestTime();
+        if (source != LEADER && (trial.equals(Timer.NONE) || progress.closed().last() >= dueTime)) {
+            trial.cancel();
+            dueTime = progress.latestTime();
             trial = loop.schedule(patienceMicros() + loop.nowMicros() - askedAtMicros, () -> {
                 trial = Timer.NONE;
                 if (progress.closed().last() < dueTime) {

@@ -1,0 +1,45 @@
+# The lead goes to the best store
+
+## The problem
+
+The prototype's one bad run on real machines had its leader on a store with a round trip of 5.1 ms, against 2.7 on its neighbour. A quarter of an hour later that store had 2.7 too.
+[The rule for slow leaders](slow-leaders.md) compares leaders with each other, so with one group it sees nothing.
+
+## What to measure
+
+| Option | Verdict |
+|---|---|
+| Stolen processor time | It misses the network, and not every host reports it. |
+| The leader's rounds, or its commits' times | There is no follower's figure to compare with, and both grow with the load. |
+| The lateness of the replicas' loops, which heartbeats already carry | A busy leader always looks worse than its followers. |
+| Times echoed in the heartbeats, less the time that they were held | It needs no more packets. But a hold of 200 ms is measured on the other clock, whose rate may differ. |
+| **Pings between the control loops** | Chosen. Every store is measured alike, and no ping waits behind a group's work. It costs a store ten packets a second for each other server. |
+
+A handoff is one round trip to a writer and one to a follower, so the figure is the sum of those to the median gateway and the quickest store. Gateways stand in for writers, who talk to no follower.
+Each round trip is a mean, since withheld cores show in the tail and a queue feels the mean.
+
+## When to move
+
+It takes 1.4 times the best follower's figure and 1 ms more, for 8 s on balance. Those numbers are a guess between noise and the factor of 1.9 that we saw. They have not been tuned on real machines.
+
+A leader's packets and interrupts can still slow its pings, and no passive measure tells that from a bad host. So a handover is also a trial. After 30 s, the smaller of the old leader's gain and the new one's loss is taken for the burden of leading.
+It is added to the followers' figures for ten minutes. Load alone therefore costs at most one needless handover in that time.
+
+A store that returned used to get its lead back 5 s later, with cold code and for no gain. A successor that leads nothing else now keeps it.
+
+## In the simulation
+
+`BestLeaderTest` has round trips of 2.7 ms. No call fails in any of these.
+
+| Story | Handovers |
+|---|---|
+| The leader's round trip doubles, and later its successor's does | One each, within 16 and 20 s. No call takes 100 ms |
+| The leader's loops wake up to 3 ms late | One |
+| Whoever leads has three times the round trip, for 70 s | One |
+| Each second, a store pauses for 100 ms and each round trip is drawn between 2.7 and 5.4 ms | None in 60 s |
+
+## What it does not do
+
+- It chooses only among the group's replicas. A better store that holds none stays a spare.
+- It does not measure disks. A leader with a slow one commits on its two followers.
+- A new leader of the directory has forgotten the burden.
