@@ -71,7 +71,7 @@ export class RecordedCommit {
     this.#stamp ??= stamp;
     while (record.hasMore) {
       const [id, change, length] = [record.varint(), readChange(record), record.varint() - 1];
-      const [share, before] = [names.get(id)!, length < 0 ? undefined : record.raw(length).slice()];
+      const [share, before] = [withoutGeneration(names.get(id)!), length < 0 ? undefined : record.raw(length).slice()];
       if (change.kind === 'delete' && !before) {
         this.#deletedShares.push(share);
       } else {
@@ -133,5 +133,7 @@ function entryOf(kind: number, rest: Key): Pick<FeedChange, 'kind' | 'key'> | un
     return { kind: family, key: inHex(rest) };
   }
 }
+
+export const withoutGeneration = (name: string): string => name.split('*')[0]!;
 
 const inHex = (key: Key) => Array.from(bytesOfKey(key), (byte) => hex(byte, 2)).join('');

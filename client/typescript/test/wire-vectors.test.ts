@@ -89,6 +89,7 @@ const toGateway: ToGateway[] = [
   },
   { kind: 'listConsumers', request: 2 },
   { kind: 'removeConsumer', request: 2, consumer: 'billing', serial: 300 },
+  { kind: 'askPresent', request: 2, pattern: 'yard/*', knownVersion: 300 },
   {
     kind: 'submit',
     attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
@@ -219,6 +220,7 @@ const toProcess: ToProcess[] = [
   },
   { kind: 'feedPage', request: 2, through: POSITION, names: new Map([[7, 'yard/A']]), records: expect.any(Uint8Array) },
   { kind: 'notRetained', request: 2, wholeAfter: 300 },
+  { kind: 'present', request: 2, cluster: -2n, earliest: 200, latest: 300, version: 9n, shares: [{ id: 7, name: 'yard/A', generation: 200 }] },
   { kind: 'framePart', share: 7, content: 'entries', data: expect.any(Uint8Array) },
   { kind: 'fragment', data: expect.any(Uint8Array) },
   { kind: 'progress', keysLeft: 300, point: points[0]! },

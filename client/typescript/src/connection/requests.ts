@@ -17,6 +17,7 @@ interface Replies {
   keepPosition: Incoming<'consumers'>;
   listConsumers: Incoming<'consumers'>;
   removeConsumer: Incoming<'consumers'>;
+  askPresent: Incoming<'present'>;
   keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;

@@ -10,6 +10,12 @@ export interface HistoryPosition {
   readonly part: number;
 }
 
+export interface ListedShare {
+  readonly id: number;
+  readonly name: string;
+  readonly generation: number;
+}
+
 export interface ConsumerEntry {
   readonly name: string;
   readonly serial: number;
@@ -50,6 +56,8 @@ export const writePosition = (out: Writer, { commit, part }: HistoryPosition): W
     .i64(field(commit, 2))
     .bigVarint(field(commit, 1))
     .varint(part);
+
+export const readListedShare = (input: Reader): ListedShare => ({ id: input.varint(), name: input.string(), generation: input.varint() });
 
 export const readConsumer = (input: Reader): ConsumerEntry => ({
   name: input.string(),

@@ -21,6 +21,7 @@ export type Question =
   | { kind: 'keepPosition'; consumer: string; serial: number; position: HistoryPosition }
   | { kind: 'listConsumers' }
   | { kind: 'removeConsumer'; consumer: string; serial: number }
+  | { kind: 'askPresent'; pattern: string; knownVersion: number }
   | { kind: 'keep'; names: readonly string[] }
   | { kind: 'delete'; share: number; absentName?: string }
   | { kind: 'resolve'; id: TransactionId; attempt?: { number: number; fingerprint: Uint8Array } }
@@ -138,6 +139,8 @@ function write(out: Writer, message: ToGateway): Writer {
         .varint(Math.min(Math.ceil(selection.limit), 0x7fffffff))
         .bool(selection.backwards);
     }
+    case 'askPresent':
+      return out.byte(85).varint(message.request).string(message.pattern).varint(message.knownVersion);
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':

@@ -1,5 +1,7 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.NotRetainedException;
+import dev.hawser.cli.common.TimeOption;
 import dev.hawser.Hawser;
 import dev.hawser.cli.admin.Operator;
 import dev.hawser.cli.common.ConnectOptions;
@@ -19,14 +21,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
-        header = "Write one consistent cut of all shares to a file.",
-        description = "The cluster goes on working. The cut holds every commit that was confirmed before the command"
-                + " began. This process, and the gateway that it uses, each need the memory for a copy of all shares.")
+        header = "Write all shares as of one moment to a file, or keep a continuous backup in a folder.",
+        description = "The cluster goes on working. The backup holds every commit that was confirmed before the command began."
+                + " It takes the admin right, and for a while twice the backup's room on the disk.")
 public final class BackupCommand extends PrintingCommand {
+    private static final Duration FOLLOWING_DEADLINE = Duration.ofMinutes(1);
+
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
-    @Parameters(paramLabel = "FILE", description = "Where to write. It must not exist.")
+    @Parameters(paramLabel = "FILE|FOLDER", description = "A file that does not exist, or with --follow a folder.")
     private @Nullable Path file;
 
     @Option(
@@ -43,30 +47,59 @@ public final class BackupCommand extends PrintingCommand {
                     "First make the cluster refuse writes, so that the backup lacks no commit. That lasts until 'hawser read-only off'.")
     private boolean isLast;
 
+    @Option(names = "--follow", description = "Go on, and add every commit to the folder. Run it again to resume. 'hawser restore --at' restores any moment since.")
+    private boolean follows;
+
+    @Option(names = "--keep", paramLabel = "SPAN", converter = TimeOption.SpanConverter.class, description = "With --follow, delete the files that only moments older than this need, such as 7d. Otherwise all are kept.")
+    private @Nullable Duration keep;
+
     @Override
     public Integer call() {
         Path path = Objects.requireNonNull(file);
-        if (Files.exists(path)) {
-            throw new IllegalArgumentException(path + " exists, and a backup never overwrites a file.");
-        }
-        Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
-        if (!Files.isDirectory(folder) || !Files.isWritable(folder)) {
-            throw new IllegalArgumentException("Cannot write to the folder " + folder + ".");
-        }
+        check(path);
         Duration patience = Duration.ofSeconds(patienceSeconds);
-        Cut cut;
-        try (Hawser hawser = cluster.builder().asOperator().deadline(patience).connect()) {
-            cut = isLast ? takeLast(hawser, patience) : Cut.take(hawser, patience);
-        }
-        try {
-            out().println("Wrote " + describe(cut.writeTo(path)) + " to " + path + ".");
+        try (Hawser hawser = cluster.builder().asOperator().deadline(follows ? FOLLOWING_DEADLINE : patience).connect()) {
+            if (follows) {
+                // This fails at once without the admin right.
+                hawser.admin("status", "{}");
+                new Follower(hawser, path, keep, patience, out()::println).run();
+            } else {
+                Manifest manifest = isLast ? takeLast(hawser, path, patience) : take(0, hawser, path, patience);
+                out().println("Wrote " + describe(manifest) + " to " + path + ".");
+            }
         } catch (IOException failure) {
             throw new IllegalStateException("Cannot write " + path + ": " + failure, failure);
         }
         return 0;
     }
 
-    private Cut takeLast(Hawser hawser, Duration patience) {
+    private void check(Path path) {
+        if (follows ? isLast : keep != null) {
+            throw new IllegalArgumentException(follows ? "A continuous backup cannot be the last. Leave out --last or --follow." : "--keep goes with --follow.");
+        } else if (keep != null && keep.toSeconds() < 1) {
+            throw new IllegalArgumentException("--keep takes at least a second.");
+        } else if (follows ? Files.isRegularFile(path) : Files.exists(path)) {
+            throw new IllegalArgumentException(path + " exists, and a backup never overwrites a file.");
+        }
+        Path folder = BackupFile.folderOf(path);
+        if (!follows && !(Files.isDirectory(folder) && Files.isWritable(folder))) {
+            throw new IllegalArgumentException("Cannot write to the folder " + folder + ".");
+        }
+    }
+
+    /** The backup has every commit up to the time, confirmed or not. A rolling copy always has those that were decided before it began. */
+    private Manifest take(long time, Hawser hawser, Path path, Duration patience) throws IOException {
+        try {
+            if (Copies.hasHistory(hawser)) {
+                return Copies.backUp(hawser, path, patience);
+            }
+        } catch (NotRetainedException lost) {
+            out().println("The history is shorter than the copy took, so all shares are copied at once, in memory.");
+        }
+        return Cut.takeThrough(time, hawser, patience).writeTo(path);
+    }
+
+    private Manifest takeLast(Hawser hawser, Path path, Duration patience) throws IOException {
         var operator = new Operator(hawser);
         out().println(
                         "Making the cluster read-only. It stays so, even if this command fails, until 'hawser read-only off'.");
@@ -78,9 +111,14 @@ public final class BackupCommand extends PrintingCommand {
                         doing -> out().println("Waiting: " + doing))
                 .readOnly();
         // A commit may have been decided and not yet confirmed, and its sender can still learn of it.
-        Cut cut = Cut.takeThrough(stopped.lastTime(), hawser, patience);
-        operator.order("confirm-read-only", Order.forTime(stopped.order().orderedAt()));
-        return cut;
+        Manifest manifest = take(stopped.lastTime(), hawser, path, patience);
+        try {
+            operator.order("confirm-read-only", Order.forTime(stopped.order().orderedAt()));
+        } catch (RuntimeException notTheLast) {
+            Files.delete(path);
+            throw notTheLast;
+        }
+        return manifest;
     }
 
     static String describe(Manifest manifest) {

@@ -1,5 +1,11 @@
 package dev.hawser.cli.backup;
 
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import dev.hawser.kernel.keys.KeyRange;
+import java.util.Objects;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -28,35 +34,65 @@ import org.jspecify.annotations.Nullable;
  * "HWBK" | format (4 bytes) | the manifest | the blocks, by share and key
  * </pre>
  *
- * The manifest and each block are a record: its length (4 bytes), a CRC-32C (4), and its bytes. The checksum runs on
- * through all the records so far, and the manifest counts the objects, so a record that is missing, moved or from
- * another backup shows as surely as a changed one.
+ * The manifest and each block are a {@linkplain RecordReader record}. The manifest counts the objects, so a missing end shows too.
  */
 public final class BackupFile implements Closeable {
-    private static final int MAGIC = 0x4857424B;
-    private static final int FORMAT = 2;
-    private static final int MAX_RECORD_BYTES = 128 << 20;
+    static final int MAGIC = 0x4857424B;
+    static final int FORMAT = 3;
+    private static final int BLOCK_BYTES = 256 << 10;
 
     private final Path path;
-    private final DataInputStream in;
-    private final CRC32C checksum = new CRC32C();
+    private final RecordReader in;
     private final Manifest manifest;
     private long objectsRead;
     private int lastShare = -1;
     private Key lastKey = Key.EMPTY;
 
-    private BackupFile(Path path, DataInputStream in) throws IOException {
+    private BackupFile(Path path, RecordReader in) throws IOException {
         this.path = path;
         this.in = in;
-        if (Files.size(path) < 2 * Integer.BYTES || in.readInt() != MAGIC) {
-            throw new IOException(path + " is not a Hawser backup");
+        int format = in.readHead(MAGIC);
+        manifest = in.read(record -> Manifest.read(record, format));
+    }
+
+    /** Writes a new file, which gets its name only once it is durable and has passed its check. */
+    static Manifest write(Path path, Manifest manifest, IntFunction<Pages> shares) throws IOException {
+        try (var out = new RecordWriter(path, MAGIC)) {
+            out.write(manifest::write);
+            for (int share = 0; share < manifest.shares().size(); share++) {
+                writeShare(share, shares.apply(share), out);
+            }
+            out.sync();
+            verify(out.temporaryPath());
+            out.publish();
         }
-        int format = in.readInt();
-        if (format < 1 || format > FORMAT) {
-            throw new IOException(
-                    "%s has format %d, and this release reads up to format %d".formatted(path, format, FORMAT));
+        return manifest;
+    }
+
+    private static void writeShare(int share, Pages pages, RecordWriter out) throws IOException {
+        List<Change.Put> objects = new ArrayList<>();
+        int bytes = 0;
+        for (PageCursor cursor = pages.scan(KeyRange.ORDINARY); cursor.next(); ) {
+            var object = new Change.Put(cursor.key(), cursor.value());
+            objects.add(object);
+            bytes += object.key().length() + object.object().length;
+            if (bytes >= BLOCK_BYTES) {
+                out.write(new Block(share, objects)::write);
+                objects = new ArrayList<>();
+                bytes = 0;
+            }
         }
-        manifest = readRecord(record -> Manifest.read(record, format));
+        if (!objects.isEmpty()) {
+            out.write(new Block(share, objects)::write);
+        }
+    }
+
+    static Path folderOf(Path file) {
+        return Objects.requireNonNull(file.toAbsolutePath().getParent());
+    }
+
+    Manifest manifest() {
+        return manifest;
     }
 
     /** Reads all of a backup, and fails unless it is whole and can be restored. */
@@ -70,7 +106,7 @@ public final class BackupFile implements Closeable {
     }
 
     static BackupFile open(Path path) throws IOException {
-        var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)));
+        var in = new RecordReader(path);
         try {
             return new BackupFile(path, in);
         } catch (IOException failure) {
@@ -82,14 +118,14 @@ public final class BackupFile implements Closeable {
     /** Returns the next block, or null after the last. */
     @Nullable
     Block nextBlock() throws IOException {
-        if (objectsRead == manifest.objects() && in.read() < 0) {
+        if (objectsRead == manifest.objects() && !in.hasMore()) {
             return null;
         }
-        Block block = readRecord(Block::read);
+        Block block = in.read(Block::read);
         objectsRead += block.objects().size();
         if (objectsRead > manifest.objects()
                 || block.share() >= manifest.shares().size()) {
-            throw damaged("it holds more than its manifest says");
+            throw in.damaged("it holds more than its manifest says");
         }
         checkRestorable(block);
         return block;
@@ -120,51 +156,4 @@ public final class BackupFile implements Closeable {
         in.close();
     }
 
-    private <T> T readRecord(Function<ByteReader, T> decoder) throws IOException {
-        try {
-            int length = in.readInt();
-            int expected = in.readInt();
-            ByteReader.require(length >= 0 && length <= MAX_RECORD_BYTES, "a record has an impossible length");
-            byte[] bytes = in.readNBytes(length);
-            ByteReader.require(bytes.length == length, "it is cut short");
-            checksum.update(bytes);
-            ByteReader.require((int) checksum.getValue() == expected, "a checksum is wrong");
-            return decoder.apply(new ByteReader(bytes));
-        } catch (EOFException end) {
-            throw damaged("it is cut short");
-        } catch (MalformedException malformed) {
-            throw damaged(String.valueOf(malformed.getMessage()));
-        }
-    }
-
-    private IOException damaged(String how) {
-        return new IOException(path + " is damaged: " + how);
-    }
-
-    /** Writes a backup. */
-    static final class Writer {
-        private final DataOutputStream out;
-        private final CRC32C checksum = new CRC32C();
-
-        Writer(DataOutputStream out, Manifest manifest) throws IOException {
-            this.out = out;
-            out.writeInt(MAGIC);
-            out.writeInt(FORMAT);
-            writeRecord(manifest::write);
-        }
-
-        void write(Block block) throws IOException {
-            writeRecord(block::write);
-        }
-
-        private void writeRecord(Consumer<ByteWriter> encoder) throws IOException {
-            var record = new ByteWriter();
-            encoder.accept(record);
-            byte[] bytes = record.toArray();
-            checksum.update(bytes);
-            out.writeInt(bytes.length);
-            out.writeInt((int) checksum.getValue());
-            out.write(bytes);
-        }
-    }
 }

@@ -30,9 +30,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Every share of a cluster at one time, held in memory. It has every commit that was confirmed before it was asked for. */
+/**
+ * Every share of a cluster at one time, held in memory. It has every commit that was confirmed before it was asked for. This is the only way
+ * to back up a cluster that keeps too little history for a rolling copy.
+ */
 public final class Cut {
-    private static final int BLOCK_BYTES = 256 << 10;
     private static final int SHARES_PER_OPEN = 1_024;
     private static final String NO_NAME = "*";
     private static final Duration DOUBT_POLL = Duration.ofMillis(100);
@@ -175,47 +177,8 @@ public final class Cut {
                 && snapshot.reader(share.name()).base().generation() == share.generation();
     }
 
-    /** Writes the cut to a new file, which gets its name only once it is durable and has passed its check. */
     public Manifest writeTo(Path path) throws IOException {
-        Path folder = Objects.requireNonNull(path.toAbsolutePath().getParent());
-        Path partial = Files.createTempFile(folder, path.getFileName() + ".", ".partial");
-        try {
-            try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-                var out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
-                var writer = new BackupFile.Writer(out, manifest);
-                for (int share = 0; share < shares.size(); share++) {
-                    writeShare(share, writer);
-                }
-                out.flush();
-                channel.force(true);
-            }
-            BackupFile.verify(partial);
-            Files.move(partial, path);
-            try (FileChannel channel = FileChannel.open(folder)) {
-                channel.force(true);
-            }
-        } finally {
-            Files.deleteIfExists(partial);
-        }
-        return manifest;
-    }
-
-    private void writeShare(int share, BackupFile.Writer writer) throws IOException {
-        List<Change.Put> objects = new ArrayList<>();
-        int bytes = 0;
-        for (PageCursor cursor = shares.get(share).scan(KeyRange.ORDINARY); cursor.next(); ) {
-            var object = new Change.Put(cursor.key(), cursor.value());
-            objects.add(object);
-            bytes += object.key().length() + object.object().length;
-            if (bytes >= BLOCK_BYTES) {
-                writer.write(new Block(share, objects));
-                objects = new ArrayList<>();
-                bytes = 0;
-            }
-        }
-        if (!objects.isEmpty()) {
-            writer.write(new Block(share, objects));
-        }
+        return BackupFile.write(path, manifest, shares::get);
     }
 
     private static void openMissing(Hawser hawser, ShareListing listing) {

@@ -13,15 +13,22 @@ import java.util.List;
  * @param time the cluster time of the cut: it holds exactly the commits up to then
  * @param takenAt when the cut was taken, by the clock of the machine that took it
  * @param generations for each share, what references to it hold beside its name
+ * @param cluster the id of the cluster, or 0 if it is not known
+ * @param ids for each share, what the history of that cluster calls it. There are none if the cluster is not known
  */
-public record Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
+public record Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations, long cluster, List<Integer> ids) {
+    /** Makes the manifest of a backup that cannot be rolled forward. */
+    Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
+        this(id, time, takenAt, shares, objects, generations, 0, List.of());
+    }
+
     void write(ByteWriter out) {
         out.writeLong(id)
                 .writeVarint(time)
                 .writeVarint(takenAt.toEpochMilli())
                 .writeStrings(shares)
                 .writeVarint(objects)
-                .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
+                .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation)).writeLong(cluster).writeInts(ids);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -34,6 +41,6 @@ public record Manifest(long id, long time, Instant takenAt, List<String> shares,
         List<Long> generations =
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
-        return new Manifest(id, time, takenAt, shares, objects, generations);
+        return format < 3 ? new Manifest(id, time, takenAt, shares, objects, generations) : new Manifest(id, time, takenAt, shares, objects, generations, in.readLong(), in.readList(ByteReader::readInt));
     }
 }

@@ -1,8 +1,13 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.Hawser;
+import dev.hawser.client.backup.Increment;
+import java.util.NavigableMap;
+import dev.hawser.cli.common.TimeOption;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,9 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "restore",
-        header = "Fill a new cluster from a backup.",
-        description =
-                "Make the cluster with 'hawser init --for-restore', and start its servers. It serves nothing until"
+        header = "Fill a new cluster from a backup, or restore some shares into one that is in use.",
+        description = "To restore all shares, make the cluster with 'hawser init --for-restore', and start its servers. It serves nothing until"
                         + " this command has finished. If the command is interrupted, run it again.")
 public final class RestoreCommand extends PrintingCommand {
     private static final Duration DEADLINE = Duration.ofMinutes(2);
@@ -25,30 +29,86 @@ public final class RestoreCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
-    @Parameters(paramLabel = "FILE", description = "What 'hawser backup' wrote.")
-    private @Nullable Path file;
+    @Parameters(paramLabel = "FILE|FOLDER", description = "What 'hawser backup' wrote.")
+    private @Nullable Path source;
 
-    @Option(names = "--check", description = "Only check that the file is whole. This needs no cluster.")
+    @Option(names = "--at", paramLabel = "TIME", converter = TimeOption.Converter.class, description = "The moment of a continuous backup, if not its last: " + TimeOption.FORMS + ".")
+    private @Nullable TimeOption at;
+
+    @Option(names = "--shares", paramLabel = "PATTERN", description = "Restore only these, such as yard/007 or 'yard/*', into a cluster that is in use. Nothing is overwritten.")
+    private @Nullable String pattern;
+
+    @Option(names = "--as", paramLabel = "PATTERN", description = "Give them other names, such as recovered/007 or 'recovered/*'.")
+    private @Nullable String newPattern;
+
+    @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")
     private boolean checkOnly;
 
     @Override
     public Integer call() {
-        Path path = Objects.requireNonNull(file);
-        if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+        Path path = Objects.requireNonNull(source);
+        if (!(Files.isRegularFile(path) || Files.isDirectory(path)) || !Files.isReadable(path)) {
             throw new IllegalArgumentException("Cannot read " + path + ".");
+        } else if (at != null && !Files.isDirectory(path)) {
+            throw new IllegalArgumentException(path + " holds only one moment. --at takes the folder of 'hawser backup --follow'.");
+        } else if (newPattern != null && pattern == null) {
+            throw new IllegalArgumentException("--as goes with --shares.");
         }
         try {
-            if (checkOnly) {
-                out().println(path + " is whole: " + BackupCommand.describe(BackupFile.verify(path)) + ".");
+            if (Files.isDirectory(path)) {
+                restoreFolder(new BackupFolder(path));
             } else {
-                Manifest manifest = Restorer.restore(
-                        path,
-                        () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
-                out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
+                restoreFile(path);
             }
         } catch (IOException failure) {
-            throw new IllegalStateException(failure.getMessage(), failure);
+            throw new IllegalStateException(failure instanceof FileSystemException ? failure.toString() : failure.getMessage(), failure);
         }
         return 0;
+    }
+
+    private void restoreFolder(BackupFolder folder) throws IOException {
+        RestorePoint point = RestorePoint.find(folder, at);
+        if (!checkOnly) {
+            out().printf("Restoring %s. If this is interrupted, run it again with --at cluster:%d.%n", point.timeOfDay(), point.time());
+        } else if (at == null) {
+            checkAllMoments(folder);
+        }
+        Path scratch = Files.createTempDirectory(ScratchFile.defaultFolder(), "hawser-");
+        Path file = scratch.resolve("moment.backup");
+        scratch.toFile().deleteOnExit();
+        file.toFile().deleteOnExit();
+        point.writeTo(file, Objects.requireNonNullElse(pattern, "*"));
+        restoreFile(file);
+    }
+
+    private void checkAllMoments(BackupFolder folder) throws IOException {
+        long reached = -1;
+        for (int base : folder.bases()) {
+            Manifest manifest = BackupFile.verify(folder.base(base));
+            if (manifest.time() > reached) {
+                out().println((reached < 0 ? "Its first moment is " : "It has a gap that ends at ") + manifest.takenAt() + ".");
+            }
+            BackupFolder.End end = folder.readLogs(base, increment -> true);
+            if (end.fault() != null) {
+                throw new IOException(end.fault());
+            }
+            reached = Increment.wholeTimeAt(end.position());
+        }
+    }
+
+    private void restoreFile(Path path) throws IOException {
+        if (checkOnly) {
+            out().println(source + " is whole: " + BackupCommand.describe(BackupFile.verify(path)) + ".");
+        } else if (pattern == null) {
+            Manifest manifest = Restorer.restore(path, () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
+            out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
+        } else {
+            Manifest manifest = BackupFile.verify(path);
+            NavigableMap<Integer, String> targets = ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
+            try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
+                long objects = new ShareRestorer(path, manifest, targets, hawser).restore();
+                out().printf("Restored %,d objects in %,d shares, as of %s.%n", objects, targets.size(), manifest.takenAt());
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -52,11 +53,6 @@ public final class Restorer {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private static final int MOST_BLOCKS_IN_FLIGHT = 32;
-    private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
-    private static final TransactionOptions OPTIONS =
-            TransactionOptions.labelled("restore").untilDurable();
-
     /**
      * How far the new cluster's time starts above that which the old one would have reached by now. Queues are ordered by commit time, so it
      * cannot be below the backup's. And every id of the old cluster must be born below it, to be told from the new cluster's own. That goes
@@ -69,14 +65,12 @@ public final class Restorer {
 
     private final Hawser hawser;
     private final String order;
-    private final Deque<Put> inFlight = new ArrayDeque<>();
-    private int blocksInFlight = MOST_BLOCKS_IN_FLIGHT;
-
-    private record Put(String share, Block block, CompletableFuture<Outcome<Boolean>> call) {}
+    private final BulkWriter writes;
 
     private Restorer(Hawser hawser, String order) {
         this.order = order;
         this.hawser = hawser;
+writes = new BulkWriter(hawser, "restore");
     }
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
@@ -98,7 +92,7 @@ public final class Restorer {
         return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
-    private static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
+    static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
         long[] sizes = new long[manifest.shares().size()];
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
@@ -111,7 +105,7 @@ public final class Restorer {
     }
 
     /** Returns the end of the shares that are filled together, from this one on. */
-    private static int endOfBatch(long[] sizes, int from) {
+    static int endOfBatch(long[] sizes, int from) {
         int to = from + 1;
         long bytes = sizes[from];
         while (to < Math.min(sizes.length, from + SHARES_AT_ONCE) && bytes + sizes[to] <= BYTES_AT_ONCE) {
@@ -132,10 +126,9 @@ public final class Restorer {
             to = endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-                awaitInFlight(blocksInFlight - 1);
-                inFlight.add(put(hidden.get(block.share()), block));
-            }
-            awaitInFlight(0);
+put(hidden.get(block.share()), block);
+}
+writes.awaitAll();
             shares.forEach(Share::close);
         }
     }
@@ -205,75 +198,17 @@ public final class Restorer {
         return Json.read(hawser.admin(command, arguments), Order.Done.class).directoryVersion();
     }
 
-    private Put put(String share, Block block) {
-        return new Put(share, block, hawser.transactAsync(OPTIONS, tx -> {
-            ShareWriter writer = ((RawTransaction) tx).writer(share);
+private void put(String share, Block block) {
+writes.submit(tx -> {
+ShareWriter writer = tx.writer(share);
             // The read makes a late copy from an interrupted run lose, where it would else overwrite newer commits.
             writer.dependOn(block.range());
-            boolean missing = writer.pages().firstIn(block.range()) == null;
-            if (missing) {
+            if (writer.pages().firstIn(block.range()) == null) {
                 // Another run may have opened the cluster, and an application emptied the range. Then this is refused.
                 // If it is not, the snapshot is from before the opening.
                 hawser.admin("confirm-restore", order);
                 block.objects().forEach(writer::write);
             }
-            return missing;
-        }));
-    }
-
-    private void awaitInFlight(int most) {
-        while (inFlight.size() > most) {
-            if (metOverload(inFlight.element())) {
-                slowDown();
-            } else {
-                requireCommitted(inFlight.remove());
-            }
-        }
-    }
-
-    /** Servers take less at once the less memory they have left. Only a block that is turned away when it comes alone stops the restore. */
-    private void slowDown() {
-        blocksInFlight = Math.max(1, blocksInFlight / 2);
-        List<Put> turnedAway = new ArrayList<>();
-        while (!inFlight.isEmpty()) {
-            Put put = inFlight.remove();
-            if (metOverload(put)) {
-                turnedAway.add(put);
-            } else {
-                requireCommitted(put);
-            }
-        }
-        LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
-        turnedAway.forEach(put -> requireCommitted(put(put.share(), put.block())));
-    }
-
-    private static boolean metOverload(Put put) {
-        try {
-            return put.call().join() instanceof Outcome.Refused<Boolean> refused
-                    && refused.reason() == RefusalReason.OVERLOADED;
-        } catch (CompletionException failed) {
-            return failed.getCause() instanceof UnavailableException;
-        }
-    }
-
-    private static void requireCommitted(Put put) {
-        Outcome<Boolean> outcome;
-        try {
-            outcome = put.call().join();
-        } catch (CompletionException failed) {
-            throw new IllegalStateException(
-                    "The restore was stopped: "
-                            + Objects.requireNonNullElse(failed.getCause(), failed)
-                                    .getMessage(),
-                    failed);
-        }
-        if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
-            throw new IllegalStateException(
-                    "The backup does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
-                            + " Raise their 'memory' and restart them, and then run the restore again. Or restore into a cluster with more stores.");
-        }
-        if (!(outcome instanceof Outcome.Committed)) {
-            throw new IllegalStateException("The restore was interrupted: " + outcome + ". Run it again to go on.");
-        }
-    }
+});
+}
 }

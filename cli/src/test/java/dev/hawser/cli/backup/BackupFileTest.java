@@ -43,12 +43,13 @@ class BackupFileTest {
     }
 
     private void write(Block... blocks) throws IOException {
-        try (var out = new DataOutputStream(Files.newOutputStream(file))) {
-            var writer = new BackupFile.Writer(
-                    out, new Manifest(1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L)));
+        Files.deleteIfExists(file);
+        try (var out = new RecordWriter(file, BackupFile.MAGIC)) {
+            out.write(new Manifest(1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L))::write);
             for (Block block : blocks) {
-                writer.write(block);
+                out.write(block::write);
             }
+            out.publish();
         }
     }
 }

@@ -214,6 +214,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             views.onDeleted(deleted.shares());
         } else if (message instanceof ToProcess.Consumers consumers) {
             requests.onReply(consumers.request(), consumers);
+        } else if (message instanceof ToProcess.Present present) {
+            requests.onReply(present.request(), present);
         } else if (message instanceof ToProcess.FeedPage page) {
             requests.onReply(page.request(), page);
         } else if (message instanceof ToProcess.NotRetained lost) {

@@ -1,5 +1,8 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.NotRetainedException;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
@@ -65,6 +68,26 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
                         .map(entry -> ask(number -> new ToGateway.RemoveConsumer(number, name, entry.serial()))
                                 .thenApply(done -> true))
                         .orElse(CompletableFuture.completedFuture(false)));
+    }
+
+    public CompletableFuture<ToProcess.Present> present(String pattern, long knownVersion) {
+        if (Values.utf8(pattern).length > MAX_TEXT_BYTES) {
+            throw new HawserException("A pattern has at most 200 characters.");
+        }
+        return asker.ask(number -> new ToGateway.AskPresent(number, pattern, knownVersion), ToProcess.Present.class);
+    }
+
+    /** Reads the history without a consumer. It fails with {@link NotRetainedException} if that would skip commits. */
+    public CompletableFuture<HistoryPage> page(String pattern, HistoryPosition after) {
+        return asker.ask(number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES), ToProcess.class)
+                .thenApply(reply -> {
+                    if (reply instanceof ToProcess.NotRetained lost) {
+                        throw new NotRetainedException(
+                                "The cluster's history does not reach back so far. See 'hawser status' for how much it keeps.",
+                                positions().format(HistoryPosition.after(lost.wholeAfter())));
+                    }
+                    return ((ToProcess.FeedPage) reply).page();
+                });
     }
 
     /** A process moves over to a cluster that was recovered from its own, so a feed cannot keep these. */

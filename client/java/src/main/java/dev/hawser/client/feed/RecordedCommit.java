@@ -1,5 +1,6 @@
 package dev.hawser.client.feed;
 
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.TransactionId;
@@ -112,7 +113,7 @@ final class RecordedCommit implements FeedCommit {
     private void forEachChange(BiConsumer<String, HistoryRecord.Changes> action) {
         for (Part part : parts) {
             for (HistoryRecord.Changes next = part.record.changes(); next.advance(); ) {
-                action.accept(Objects.requireNonNull(part.names.get(next.share())), next);
+                action.accept(ListedShare.of(next.share(), Objects.requireNonNull(part.names.get(next.share()))).name(), next);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.kernel.values.Reference;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -16,20 +17,12 @@ record RefCodec(Class<?> target) implements Codec {
     @Override
     public byte[] encode(Object value, Encoding encoding) {
         StoredRef<?> ref = (StoredRef<?>) value;
-        List<byte[]> parts = new ArrayList<>(List.of(
-                ref.share().getBytes(StandardCharsets.UTF_8), ref.storedKey().bytes()));
-        if (ref.target().generation() != 0) {
-            parts.add(new ByteWriter().writeVarint(ref.target().generation()).toArray());
-        }
-        return Values.ofParts(Tag.REF, parts);
+        return new Reference(ref.share(), ref.target().generation(), ref.storedKey()).encode();
     }
 
     @Override
     public Object decode(Slice value) {
-        ByteReader in = Tag.REF.payload(value).reader();
-        String share = in.readString();
-        Key key = Key.read(in);
-        long generation = in.hasMore() ? in.readSlice().reader().readVarint() : 0;
-        return new StoredRef<>(new ShareIdentity(share, generation), key, target);
+        Reference stored = Reference.decode(value);
+        return new StoredRef<>(new ShareIdentity(stored.share(), stored.generation()), stored.key(), target);
     }
 }

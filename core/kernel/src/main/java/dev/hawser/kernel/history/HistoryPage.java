@@ -1,5 +1,6 @@
 package dev.hawser.kernel.history;
 
+import java.util.List;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
  * All the records after some position that concern the shares of a pattern, in order.
  *
  * @param through how far it is complete. This may lie within a commit, whose other records then begin the next page
- * @param names of its shares, by id
+ * @param names the {@linkplain ListedShare#qualifiedName qualified names} of its shares, by id
  */
 public record HistoryPage(HistoryPosition through, NavigableMap<Integer, String> names, Slice records) {
     /** The most that a reader may ask for. A page can be longer by a record, and so by two objects. */
@@ -18,6 +19,10 @@ public record HistoryPage(HistoryPosition through, NavigableMap<Integer, String>
 
     public static HistoryPage empty(HistoryPosition through) {
         return new HistoryPage(through, new TreeMap<>(), Slice.of(new byte[0]));
+    }
+
+    public List<ListedShare> shares() {
+        return names.entrySet().stream().map(named -> ListedShare.of(named.getKey(), named.getValue())).toList();
     }
 
     public void write(ByteWriter out) {

@@ -62,6 +62,14 @@ public final class Effects {
                 prefix.plusLong(time + 1), KeyRange.withPrefix(prefix).to());
     }
 
+    /**
+     * Returns a key for an item of a queue that comes from another cluster. Its own key has that cluster's time, and later appends could land
+     * before it. This one has the time 0.
+     */
+    public static Key earlyAppendKey(Key prefix, long ordinal) {
+        return prefix.plusLong(0).plusLong(ordinal);
+    }
+
     private Key nextAppendKey(Key prefix) {
         byte[] ordinal = ByteBuffer.allocate(Integer.BYTES).putInt(appends++).array();
         return prefix.plusLong(time).plus(id.sortable()).plus(ordinal);

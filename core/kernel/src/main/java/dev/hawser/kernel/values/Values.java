@@ -173,6 +173,19 @@ public final class Values {
         return out.toArray();
     }
 
+    /** Does the same, but first puts the parts of a set, map or record in their order. Of parts that are alike the last counts. */
+    public static byte[] ofUnsortedParts(Tag tag, List<byte[]> parts) {
+        if (tag == Tag.LIST) {
+            return ofParts(tag, parts);
+        }
+        NavigableMap<byte[], byte[]> sorted = newPairs();
+        int step = tag == Tag.SET ? 1 : 2;
+        for (int i = 0; i < parts.size(); i += step) {
+            sorted.put(parts.get(i), parts.get(i + step - 1));
+        }
+        return tag == Tag.SET ? ofParts(tag, sorted.keySet()) : ofPairs(tag, sorted);
+    }
+
     /** Splits what {@link #ofParts} joined. The parts of a map, record or reference come in pairs. */
     public static List<Slice> toParts(Tag tag, Slice value) {
         List<Slice> parts = new ArrayList<>();

@@ -237,6 +237,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Asks for the shares of a pattern, unless the directory still has the known version, and then for the groups' times. */
+    record AskPresent(int request, String pattern, long knownVersion) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(85).writeVarint(request).writeString(pattern).writeVarint(knownVersion);
+        }
+    }
+
     /** Asks for the names of the shares that the process may read. */
     record ListShares(int request, String prefix) implements ToGateway {
         @Override
@@ -572,6 +580,7 @@ public sealed interface ToGateway extends Message {
                         Selection.read(in));
             case 83 -> new ListConsumers(in.readInt());
             case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
+            case 85 -> new AskPresent(in.readInt(), in.readString(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

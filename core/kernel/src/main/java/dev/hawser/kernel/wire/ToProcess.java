@@ -1,5 +1,6 @@
 package dev.hawser.kernel.wire;
 
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -450,6 +451,22 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * Answers {@code AskPresent}.
+     *
+     * @param earliest whatever is submitted from now on gets a later time
+     * @param latest nothing that was committed or deleted before the shares were listed has a later time
+     * @param shares those that are being deleted too. There are none if the version is the known one
+     */
+    record Present(int request, long cluster, long earliest, long latest, long version, List<ListedShare> shares)
+            implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(83).writeVarint(request).writeLong(cluster);
+            out.writeVarint(earliest).writeVarint(latest).writeVarint(version).writeList(shares, ListedShare::write);
+        }
+    }
+
     record FeedPage(int request, HistoryPage page) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
@@ -518,6 +535,7 @@ public sealed interface ToProcess extends Message {
             case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
+            case 83 -> new Present(in.readInt(), in.readLong(), in.readVarint(), in.readVarint(), in.readVarint(), in.readList(ListedShare::read));
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
             case 40 -> new Bookmarks(SignedBookmark.readList(in));

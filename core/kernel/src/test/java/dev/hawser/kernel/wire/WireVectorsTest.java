@@ -1,5 +1,6 @@
 package dev.hawser.kernel.wire;
 
+import dev.hawser.kernel.history.ListedShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -123,6 +124,7 @@ class WireVectorsTest {
         messages.put("keepPosition", new ToGateway.KeepPosition(2, "billing", 300, HistoryPosition.after(300)));
         messages.put("listConsumers", new ToGateway.ListConsumers(2));
         messages.put("removeConsumer", new ToGateway.RemoveConsumer(2, "billing", 300));
+        messages.put("askPresent", new ToGateway.AskPresent(2, "yard/*", 300));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
         messages.put("submitWithALabel", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300), "move"));
@@ -217,6 +219,7 @@ class WireVectorsTest {
         messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer)));
         messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));
         messages.put("notRetained", new ToProcess.NotRetained(2, 300));
+        messages.put("present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200))));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));
         messages.put("progress", new ToProcess.Progress(300, POINTS.get(0)));

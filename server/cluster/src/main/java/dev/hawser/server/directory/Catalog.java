@@ -125,7 +125,7 @@ public interface Catalog extends Roster {
     /** Finds shares by id, in that order, and leaves out deleted ones. It fails with {@code NO_SUCH_SHARE} for an id that none has had. */
     void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer);
 
-    /** Lists, by name, every share with the prefix that was created before the call. */
+    /** Lists, by name, every share with the prefix that was created before the call, also those that are being deleted. */
     void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer);
 
     /**

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
@@ -63,7 +64,7 @@ public record Provenance(
 
     /** Returns the name by which the process that restores asks for a share. A generation other than 0 follows a '*'. */
     public static String restoringName(String name, long generation) {
-        return RESTORING_PREFIX + name + (generation == 0 ? "" : "*" + generation);
+        return RESTORING_PREFIX + ListedShare.qualifiedName(name, generation);
     }
 
     /** Tells whether no share can be asked for by so long a name, even in a restore. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 
@@ -34,6 +35,10 @@ public record ShareEntry(
     /** Makes the entry of a share that has never moved. */
     public ShareEntry(int id, String name, long generation, int group, boolean deleting) {
         this(id, name, generation, group, group, 0, 0, false, deleting, 0);
+    }
+
+    public String qualifiedName() {
+        return ListedShare.qualifiedName(name, generation);
     }
 
     public boolean isMoving() {

@@ -136,7 +136,7 @@ public final class FeedAudit {
         });
     }
 
-    private static <T> void whenAnswered(
+    static <T> void whenAnswered(
             SimulatedClient run, CompletableFuture<T> answer, Runnable again, Consumer<T> next) {
         run.when(answer, (value, failure) -> {
             if (value != null) {

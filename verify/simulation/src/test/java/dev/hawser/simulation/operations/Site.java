@@ -234,7 +234,7 @@ final class Site {
     }
 
     List<String> list(int via) {
-        return this.<List<ShareEntry>>ask(answer -> server(via).catalog().list("", operator, answer)).stream()
+        return this.<List<ShareEntry>>ask(answer -> server(via).catalog().list("", operator, answer)).stream().filter(share -> !share.deleting())
                 .map(ShareEntry::name)
                 .toList();
     }

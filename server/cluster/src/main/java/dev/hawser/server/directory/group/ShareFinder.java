@@ -186,9 +186,7 @@ public final class ShareFinder {
     public void list(String prefix, Answer<List<ShareEntry>> answer) {
         client.refresh(reading(answer, directory -> {
             directory.provenance().admit(false);
-            return directory.shares().withPrefix(prefix).stream()
-                    .filter(ShareFinder::isUsable)
-                    .toList();
+            return directory.shares().withPrefix(prefix);
         }));
     }
 

@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.history;
 
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.wire.Problem;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries out one request of a consumer, for an identity. */
 public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProcess> answer) {
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}._/-]{1,100}");
+    private static final String NO_CONSUMER = "*";
 
     public void take(ToGateway.FeedRequest request) {
         Layout layout = exchange.catalog.layout();
@@ -32,6 +36,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             fail(Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
         } else if (request instanceof ToGateway.ReadFeed read) {
             Pages.read(exchange, layout, read, answer);
+        } else if (request instanceof ToGateway.AskPresent ask) {
+            listShares(ask);
         } else if (request instanceof ToGateway.OpenFeed open) {
             open(open, layout);
         } else if (request instanceof ToGateway.KeepPosition keep) {
@@ -65,6 +71,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
     private @Nullable Problem problemWith(ToGateway.FeedRequest request) {
         if (request instanceof ToGateway.ReadFeed read) {
             return either(problemWithPattern(read.pattern()), problemWithPosition(read.after()));
+        } else if (request instanceof ToGateway.AskPresent ask) {
+            return problemWithPattern(ask.pattern());
         } else if (request instanceof ToGateway.OpenFeed open) {
             return either(problemWithName(open.consumer()), problemWithPattern(open.pattern()));
         } else if (request instanceof ToGateway.KeepPosition keep) {
@@ -167,6 +175,35 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                     "the consumer '%s' belongs to another identity. Use another name"
                             .formatted(found.get(0).name()));
         }
+    }
+
+    private void listShares(ToGateway.AskPresent ask) {
+        // It is read first, so the list is at least as new. It is never 0, which stands for no known version.
+        long version = exchange.catalog.risingVersion() + 1;
+        if (version == ask.knownVersion()) {
+            tellPresent(ask, version, List.of());
+        } else {
+            exchange.catalog.list(
+                    ask.pattern().split("\\*", -1)[0],
+                    exchange.routes.loop(),
+                    answer.after(shares -> tellPresent(ask, version, shares)));
+        }
+    }
+
+    private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares) {
+        Exchange.<ToHistory.Consumers>askEach(
+                exchange.catalog.dataGroups(),
+                (group, result) -> askLeader(group, NO_CONSUMER, null, result),
+                answer.after(all -> answer.accept(new ToProcess.Present(
+                        ask.request(),
+                        exchange.catalog.cluster(),
+                        all.stream().mapToLong(ToHistory.Consumers::last).min().orElseThrow(),
+                        all.stream().mapToLong(ToHistory.Consumers::highest).max().orElseThrow(),
+                        version,
+                        shares.stream()
+                                .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))
+                                .map(share -> new ListedShare(share.id(), share.name(), share.generation()))
+                                .toList()))));
     }
 
     private boolean mayUse(ConsumerEntry consumer) {

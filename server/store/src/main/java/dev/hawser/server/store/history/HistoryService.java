@@ -352,7 +352,7 @@ public final class HistoryService {
 
     private @Nullable String nameOf(int share, GroupHistory history) {
         ShareEntry entry = catalog.share(share);
-        return entry != null ? entry.name() : history.nameOf(share);
+        return entry != null ? entry.qualifiedName() : history.nameOf(share);
     }
 
     private void tick() {

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.history;
 
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
@@ -84,7 +85,7 @@ final class PageReader {
                     if (name == null) {
                         return new HistoryPage(reached, names, out.toSlice());
                     }
-                    boolean isWanted = NamePatterns.matches(pattern, name);
+                    boolean isWanted = NamePatterns.matches(pattern, ListedShare.of(next.share(), name).name());
                     matches.put(next.share(), isWanted);
                     if (isWanted) {
                         names.put(next.share(), name);

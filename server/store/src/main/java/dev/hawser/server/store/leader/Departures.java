@@ -177,7 +177,7 @@ final class Departures {
             if (moves.preparedOn(ask.share()).findAny().isEmpty()) {
                 // An attempt that is on its way into the log may still spoil this.
                 hold.sealing = true;
-                batcher.log(new Command.NoteName(entry.id(), entry.name()), Haste.NEXT, Batcher.Callback.NONE);
+                batcher.log(new Command.NoteName(entry.id(), entry.qualifiedName()), Haste.NEXT, Batcher.Callback.NONE);
                 batcher.log(
                         new Command.SealShare(ask.share(), ask.move(), ask.target()),
                         Haste.NEXT,

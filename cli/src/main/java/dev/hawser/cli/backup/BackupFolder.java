@@ -1,0 +1,121 @@
+package dev.hawser.cli.backup;
+
+import java.util.stream.Collectors;
+import java.nio.file.Files;
+import dev.hawser.kernel.history.HistoryPosition;
+import java.io.IOException;
+import dev.hawser.client.backup.Increment;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+/**
+ * The files of a continuous backup. {@code N.backup} is a <em>base</em>, which is an ordinary backup. {@code N.log} and the logs with the
+ * next numbers have the increments that follow it. No file is ever changed but by appending, and a new run begins a new log.
+ *
+ * <pre>
+ * "HWBL" | format (4 bytes) | the cluster, and the position after which the log starts | increments
+ * </pre>
+ */
+record BackupFolder(Path path) {
+    private static final int LOG_MAGIC = 0x4857424C;
+    private static final Pattern NAME = Pattern.compile("(\\d{8})\\.(backup|log)");
+
+    /**
+     * Where a reading of logs has stopped.
+     *
+     * @param fault what has kept it from going on, other than a last record that was still being written
+     */
+    record End(HistoryPosition position, @Nullable String fault) {}
+
+    Path base(int number) {
+        return path.resolve(String.format(Locale.ROOT, "%08d.backup", number));
+    }
+
+    Path log(int number) {
+        return path.resolve(String.format(Locale.ROOT, "%08d.log", number));
+    }
+
+    NavigableSet<Integer> bases() throws IOException {
+        return numbers("backup");
+    }
+
+    NavigableSet<Integer> logs() throws IOException {
+        return numbers("log");
+    }
+
+    private NavigableSet<Integer> numbers(String kind) throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            return files.map(file -> NAME.matcher(String.valueOf(file.getFileName())))
+                    .filter(name -> name.matches() && name.group(2).equals(kind))
+                    .map(name -> Integer.valueOf(name.group(1)))
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
+
+    Manifest manifest(int base) throws IOException {
+        try (BackupFile file = BackupFile.open(base(base))) {
+            return file.manifest();
+        }
+    }
+
+    RecordWriter beginLog(int number, long cluster, HistoryPosition after) throws IOException {
+        var log = new RecordWriter(log(number), LOG_MAGIC);
+        log.write(out -> after.write(out.writeLong(cluster)));
+        log.publish();
+        return log;
+    }
+
+    /** Gives the visitor the increments from a base to the next, until it returns false. */
+    End readLogs(int base, Predicate<Increment> visitor) throws IOException {
+        Manifest manifest = manifest(base);
+        HistoryPosition position = HistoryPosition.after(manifest.time());
+        String fault = null;
+        for (int number : logs().subSet(base, Objects.requireNonNullElse(bases().higher(base), Integer.MAX_VALUE))) {
+            try (var in = new RecordReader(log(number))) {
+                in.readHead(LOG_MAGIC);
+                HistoryPosition reached = position;
+                if (!in.read(head -> head.readLong() == manifest.cluster() && areAlike(HistoryPosition.read(head), reached))) {
+                    return new End(position, Objects.requireNonNullElse(fault, "something is missing before " + log(number)));
+                }
+                // A run that was killed may have left half a record, and the next has gone on before that.
+                fault = null;
+                while (in.hasMore()) {
+                    Increment increment = in.read(Increment::read);
+                    position = increment.through();
+                    if (!visitor.test(increment)) {
+                        return new End(position, null);
+                    }
+                }
+            } catch (RecordReader.DamagedException damaged) {
+                fault = damaged.isCutShort ? fault : damaged.getMessage();
+            }
+        }
+        return new End(position, fault);
+    }
+
+    private static boolean areAlike(HistoryPosition one, HistoryPosition other) {
+        return one.equals(other) || (Increment.wholeTimeAt(one) == other.time() && Increment.wholeTimeAt(other) == one.time());
+    }
+
+    /** Deletes the files that no moment from this one on needs. */
+    void dropBefore(Instant oldest) throws IOException {
+        for (int base : bases().descendingSet()) {
+            if (!manifest(base).takenAt().isAfter(oldest)) {
+                for (int earlier : bases().headSet(base)) {
+                    Files.delete(base(earlier));
+                }
+                for (int earlier : logs().headSet(base)) {
+                    Files.delete(log(earlier));
+                }
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package dev.hawser.cli.backup;
+
+import dev.hawser.server.admin.ClusterStatus;
+import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+import dev.hawser.cli.common.Futures;
+import dev.hawser.Hawser;
+import dev.hawser.client.HawserClient;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.hawser.client.backup.RollingCopy;
+import java.util.SplittableRandom;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.server.admin.Json;
+
+/** Takes copies of one moment, which need memory for only a few shares at a time. */
+public final class Copies {
+    private static final Duration REST = Duration.ofMillis(20);
+
+    private Copies() {}
+
+    /** Fills the spool with the shares of the pattern. It gives up once something has stood in the way for longer than the patience. */
+    public static RollingCopy fill(Spool spool, Hawser hawser, String pattern, Duration patience) {
+        var copy = new RollingCopy((HawserClient) hawser, pattern, spool, ForkJoinPool.commonPool());
+        long hinderedNanos = 0;
+        while (!copy.isDone()) {
+            long startNanos = System.nanoTime();
+            Optional<String> obstacle = Futures.await(copy.step());
+            if (obstacle.isPresent()) {
+                LockSupport.parkNanos(REST.toNanos());
+                hinderedNanos += System.nanoTime() - startNanos;
+                if (hinderedNanos > patience.toNanos()) {
+                    throw new IllegalStateException("No copy was taken, because " + obstacle.get() + ". See 'hawser status'.");
+                }
+            }
+        }
+        return copy;
+    }
+
+    /** Writes a backup of all shares to a new file. */
+    static Manifest backUp(Hawser hawser, Path path, Duration patience) throws IOException {
+        try (var scratch = new ScratchFile(BackupFile.folderOf(path))) {
+            Spool spool = scratch.newSpool();
+            RollingCopy copy = fill(spool, hawser, "*", patience);
+            return write(spool, copy.moment().cluster(), copy.moment().latest(), copy.timeOfDay(), path);
+        }
+    }
+
+    static Manifest write(Spool spool, long cluster, long time, Instant timeOfDay, Path path) throws IOException {
+        List<ListedShare> shares = spool.shares();
+        // A restore that is run again must find the same id for the same moment.
+        var manifest = new Manifest(
+                new SplittableRandom(cluster + time).nextLong() | 1,
+                time,
+                timeOfDay,
+                shares.stream().map(ListedShare::name).toList(),
+                shares.stream().mapToLong(share -> spool.read(share).size()).sum(),
+                shares.stream().map(ListedShare::generation).toList(),
+                cluster,
+                shares.stream().map(ListedShare::id).toList());
+        return BackupFile.write(path, manifest, share -> spool.read(shares.get(share)));
+    }
+
+    /** Tells whether any store keeps history. This takes the admin right. */
+    static boolean hasHistory(Hawser hawser) {
+        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class).history().stores().stream().anyMatch(store -> store.wholeMicros() > 0 || store.bytes() > 0 || store.fetching());
+    }
+}

@@ -1,0 +1,104 @@
+package dev.hawser.cli.common;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.time.Duration;
+import dev.hawser.Hawser;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Objects;
+import dev.hawser.Outcome;
+import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.RefusalReason;
+import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
+/** Runs many large transactions, as many at once as the cluster takes. Each must be safe to repeat. */
+public final class BulkWriter {
+    private static final int MOST_IN_FLIGHT = 32;
+    private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
+
+    private record Call(Consumer<RawTransaction> body, CompletableFuture<Outcome<Boolean>> outcome) {}
+
+    private final Hawser hawser;
+    private final String job;
+    private final Deque<Call> inFlight = new ArrayDeque<>();
+    private int mostInFlight = MOST_IN_FLIGHT;
+
+    /** The job, such as "restore", labels the transactions and is named in errors. */
+    public BulkWriter(Hawser hawser, String job) {
+        this.hawser = hawser;
+        this.job = job;
+    }
+
+    public void submit(Consumer<RawTransaction> body) {
+        awaitInFlight(mostInFlight - 1);
+        inFlight.add(start(body));
+    }
+
+    public void awaitAll() {
+        awaitInFlight(0);
+    }
+
+    private Call start(Consumer<RawTransaction> body) {
+        return new Call(body, hawser.transactAsync(TransactionOptions.labelled(job).untilDurable(), tx -> {
+            body.accept((RawTransaction) tx);
+            return true;
+        }));
+    }
+
+    private void awaitInFlight(int most) {
+        while (inFlight.size() > most) {
+            if (metOverload(inFlight.element())) {
+                slowDown();
+            } else {
+                requireCommitted(inFlight.remove());
+            }
+        }
+    }
+
+    /** Servers take less at once the less memory they have left. Only a transaction that is turned away when it comes alone stops the job. */
+    private void slowDown() {
+        mostInFlight = Math.max(1, mostInFlight / 2);
+        List<Call> turnedAway = new ArrayList<>();
+        while (!inFlight.isEmpty()) {
+            Call call = inFlight.remove();
+            if (metOverload(call)) {
+                turnedAway.add(call);
+            } else {
+                requireCommitted(call);
+            }
+        }
+        LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
+        turnedAway.forEach(call -> requireCommitted(start(call.body)));
+    }
+
+    private static boolean metOverload(Call call) {
+        try {
+            return call.outcome.join() instanceof Outcome.Refused<Boolean> refused
+                    && refused.reason() == RefusalReason.OVERLOADED;
+        } catch (CompletionException failed) {
+            return failed.getCause() instanceof UnavailableException;
+        }
+    }
+
+    private void requireCommitted(Call call) {
+        Outcome<Boolean> outcome;
+        try {
+            outcome = call.outcome.join();
+        } catch (CompletionException failed) {
+            throw new IllegalStateException("The " + job + " was stopped: " + Objects.requireNonNullElse(failed.getCause(), failed).getMessage(), failed);
+        }
+        if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
+            throw new IllegalStateException(
+                    ("The data does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
+                            + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.").formatted(job));
+        }
+        if (!(outcome instanceof Outcome.Committed)) {
+            throw new IllegalStateException("The " + job + " was interrupted: " + outcome + ". Run it again to go on.");
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package dev.hawser.cli;
+
+import java.util.function.BooleanSupplier;
+import dev.hawser.launch.ClusterPlan;
+import java.util.Comparator;
+import java.nio.file.Files;
+import dev.hawser.Hawser;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.locks.LockSupport;
+import dev.hawser.OutcomeUnknownException;
+import java.nio.file.Path;
+import dev.hawser.Ref;
+import java.util.Set;
+import dev.hawser.SharedMap;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.hawser.testkit.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.hawser.cli.Ran.hawser;
+
+class ContinuousBackupTest {
+    record Slot(Ref<String> box, Set<Ref<String>> neighbours) {}
+
+    private final Path folder;
+
+    ContinuousBackupTest(@TempDir Path temporary) {
+        folder = temporary.resolve("port");
+    }
+
+    @Test
+    void anyMomentIsRestoredWholeAlsoFromWhileTheBackupWasAway() throws Exception {
+        Set<Long> atFirst;
+        Instant first;
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(3))) {
+            Hawser hawser = cluster.connect();
+            try (var tellers = new Tellers(hawser, 4)) {
+                following(cluster, tellers::openBranch);
+                tellers.openBranch();
+                tellers.finishWithoutFailures();
+                atFirst = tellers.confirmed();
+            }
+            // No list ever shows this share, so its generation can come only from the history.
+            hawser.create("call");
+            hawser.delete("call");
+            stow(hawser, "yard", "call");
+            first = pause();
+            hawser.delete("call");
+            hawser.delete("branch/0");
+            Files.write(lastLog(), new byte[] {0, 0, 1, 0, 7}, StandardOpenOption.APPEND);
+            following(cluster, () -> hawser.create("empty"));
+        }
+
+        assertThat(hawser("restore", "--check", folder).succeeded()).contains("is whole", "in 7 shares");
+        assertThat(hawser("restore", "--at", "1h ago", folder).failed()).contains("begins at");
+        assertThat(hawser("restore", "--at", "now", folder).failed()).contains("reaches only as far as");
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), "--at", first, folder).succeeded();
+            Hawser hawser = restored.connect();
+            assertThat(Tellers.audit(hawser)).isEqualTo(atFirst);
+            assertThat(hawser.list("empty")).isEmpty();
+            hawser.open("call");
+            assertThat(slotIn(hawser, "yard").box().get(hawser.snapshot())).isEqualTo("loaded");
+            assertThat(hawser("backup", "--follow", "-c", restored.addresses(), folder).failed()).contains("another cluster");
+        }
+    }
+
+    @Test
+    void sharesAreRestoredBesideTheLiveOnesAndReferToEachOther() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+            stow(hawser, "port/yard", "port/call");
+            following(cluster, () -> {});
+            SharedMap<String, String> boxes = hawser.open("port/call").map("boxes", String.class);
+            hawser.run(tx -> boxes.put(tx, "b1", "lost"));
+
+            assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/call").failed()).contains("overwrites nothing");
+            for (int run = 0; run < 2; run++) {
+                assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/*", "--as", "old/*").succeeded()).contains("2 objects in 2 shares");
+            }
+
+            SharedMap<String, String> restored = hawser.open("old/call").map("boxes", String.class);
+            Slot slot = slotIn(hawser, "old/yard");
+            assertThat(slot).isEqualTo(new Slot(restored.ref("b1"), Set.of(restored.ref("b2"))));
+            assertThat(slot.box().get(hawser.snapshot())).isEqualTo("loaded");
+            assertThat(boxes.get(hawser.snapshot(), "b1")).isEqualTo("lost");
+        }
+    }
+
+    @Test
+    void laterBasesComeFromTheFolderAndLetOldFilesGo() throws Exception {
+        Set<Long> confirmed;
+        try (var cluster = TestCluster.start(1);
+                var tellers = new Tellers(cluster.connect(), 3)) {
+            following(cluster, () -> {
+                await(() -> !Files.exists(folder.resolve("00000001.backup")));
+                tellers.finishWithoutFailures();
+            }, "--keep", "2s");
+            confirmed = tellers.confirmed();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), folder).succeeded();
+            assertThat(Tellers.audit(restored.connect())).isEqualTo(confirmed);
+        }
+    }
+
+    @Test
+    void aDamagedLogIsNeverTakenForTheEnd() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            following(cluster, () -> cluster.connect().create("yard"));
+        }
+        byte[] log = Files.readAllBytes(lastLog());
+        log[log.length - 1] ^= 1;
+        Files.write(lastLog(), log);
+
+        assertThat(hawser("restore", folder).failed()).contains("a checksum is wrong", "--at cluster:");
+    }
+
+    private static void stow(Hawser hawser, String yard, String call) throws OutcomeUnknownException {
+        SharedMap<String, String> boxes = hawser.create(call).map("boxes", String.class);
+        SharedMap<String, Slot> slots = hawser.create(yard).map("slots", Slot.class);
+        hawser.run(tx -> {
+            boxes.put(tx, "b1", "loaded");
+            slots.put(tx, "s1", new Slot(boxes.ref("b1"), Set.of(boxes.ref("b2"))));
+        });
+    }
+
+    private static Slot slotIn(Hawser hawser, String yard) {
+        return hawser.open(yard).map("slots", Slot.class).require(hawser.snapshot(), "s1");
+    }
+
+    /** Returns a time of day that no commit is near. */
+    static Instant pause() throws InterruptedException {
+        Thread.sleep(50);
+        Instant now = Instant.now();
+        Thread.sleep(50);
+        return now;
+    }
+
+    /** Runs the backup from before the work until it has all of that. */
+    private void following(TestCluster cluster, Runnable work, String... options) throws InterruptedException {
+        Object[] command = Stream.concat(Stream.of("backup", "--follow", "-c", cluster.addresses(), folder.toString()), Stream.of(options)).toArray();
+        var backup = new Thread(() -> hawser(command));
+        backup.start();
+        try {
+            await(() -> hawser("restore", "--check", folder).exitStatus() == 0);
+            work.run();
+            Instant done = Instant.now();
+            await(() -> hawser("restore", "--check", "--at", done, folder).exitStatus() == 0);
+        } finally {
+            backup.interrupt();
+            backup.join();
+        }
+    }
+
+    private static void await(BooleanSupplier condition) {
+        for (int tries = 0; !condition.getAsBoolean(); tries++) {
+            assertThat(tries).as("the backup gets on").isLessThan(1_200);
+            LockSupport.parkNanos(50_000_000);
+        }
+    }
+
+    private Path lastLog() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".log")).max(Comparator.naturalOrder()).orElseThrow();
+        }
+    }
+}

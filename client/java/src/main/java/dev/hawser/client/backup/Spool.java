@@ -1,0 +1,166 @@
+package dev.hawser.client.backup;
+
+import java.util.ArrayList;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.objects.Change;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import dev.hawser.client.copy.ContentsEditor;
+import java.util.HashSet;
+import dev.hawser.kernel.history.HistoryRecord;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.Map;
+import java.util.Objects;
+import dev.hawser.client.copy.Pages;
+import java.util.function.Predicate;
+import java.util.Set;
+import dev.hawser.kernel.bytes.Slice;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+/**
+ * Shares that are being put together from copies and increments. It only sorts their changes by share, into scratch space. So it needs the
+ * memory for one share, and only when that is read.
+ */
+public final class Spool {
+    /** Room outside the heap. */
+    public interface Scratch {
+        /** Copies the bytes, and returns the means to read them back. */
+        Supplier<Slice> keep(Slice bytes);
+    }
+
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Scratch scratch;
+    private final int maxBufferedBytes;
+private final Predicate<String> isWanted;
+    private final Map<Integer, Spooled> byId = new TreeMap<>();
+    private final Set<Integer> deleted = new HashSet<>();
+    private long bufferedBytes;
+
+    private final class Spooled {
+        final ListedShare share;
+        final long copiedAt;
+        final List<Supplier<Slice>> pieces = new ArrayList<>(0);
+        ByteWriter buffer = new ByteWriter(0);
+
+        Spooled(ListedShare share, long copiedAt) {
+            this.share = share;
+            this.copiedAt = copiedAt;
+        }
+
+        void add(Change change) {
+            int sizeBefore = buffer.size();
+            change.write(buffer);
+            bufferedBytes += buffer.size() - sizeBefore;
+            if (bufferedBytes >= maxBufferedBytes) {
+                byId.values().forEach(Spooled::flush);
+            } else if (buffer.size() >= PIECE_BYTES) {
+                flush();
+            }
+        }
+
+        void flush() {
+            if (buffer.size() > 0) {
+                pieces.add(scratch.keep(new Slice(buffer.array(), 0, buffer.size())));
+                bufferedBytes -= buffer.size();
+                buffer = new ByteWriter(0);
+            }
+        }
+
+        boolean isUnwritten() {
+            return pieces.isEmpty() && buffer.size() == 0;
+        }
+    }
+
+    /** It ignores the shares whose names are not wanted. */
+ public Spool(Scratch scratch, int maxBufferedBytes, Predicate<String> isWanted) {
+this.isWanted = isWanted;
+        this.scratch = scratch;
+        this.maxBufferedBytes = maxBufferedBytes;
+    }
+
+    /** Begins a share with a copy that has the commits up to a time, and returns what takes the copy's objects. */
+    public Consumer<Change> addCopy(ListedShare share, long time) {
+if (!isWanted.test(share.name())) {
+return change -> {};
+}
+        var spooled = new Spooled(share, time);
+        byId.put(share.id(), spooled);
+        return spooled::add;
+    }
+
+    /** Takes the commits up to a time. A share without a copy must have had no commit before the first increment. */
+    public void add(Increment increment, long throughTime) {
+        Map<Integer, ListedShare> unknown = new TreeMap<>();
+        for (ListedShare share : increment.shares()) {
+            if (!byId.containsKey(share.id()) && !deleted.contains(share.id()) && isWanted.test(share.name())) {
+                unknown.put(share.id(), share);
+            }
+        }
+        for (HistoryRecord record : HistoryRecord.readAll(increment.records())) {
+            if (record.position().time() <= throughTime) {
+                add(record, unknown);
+            }
+        }
+        if (Increment.wholeTimeAt(increment.through()) <= throughTime) {
+            unknown.forEach((id, share) -> byId.put(id, new Spooled(share, 0)));
+            increment.gone().forEach(id -> byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share));
+            if (increment.listsAll()) {
+                keepOnly(increment.shares());
+            }
+        }
+    }
+
+    private void add(HistoryRecord record, Map<Integer, ListedShare> unknown) {
+        for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
+            ListedShare created = unknown.remove(next.share());
+            if (created != null) {
+                byId.put(created.id(), new Spooled(created, 0));
+            }
+            Spooled share = byId.get(next.share());
+            if (share != null && next.deletesShare()) {
+                deleted.add(next.share());
+                byId.remove(next.share());
+                bufferedBytes -= share.buffer.size();
+            } else if (share != null && record.position().time() > share.copiedAt) {
+                share.add(next.change());
+            }
+        }
+    }
+
+    /** Drops the unwritten shares that a list lacks. A written one goes only with the record of its deletion, as a list has no exact time. */
+    private void keepOnly(List<ListedShare> list) {
+        Set<Integer> ids = list.stream().map(ListedShare::id).collect(Collectors.toSet());
+        byId.values().removeIf(spooled -> spooled.isUnwritten() && !ids.contains(spooled.share.id()));
+    }
+
+    /** Returns the shares by name. Of several with one name, at most one has been written, and otherwise the latest counts. */
+    public List<ListedShare> shares() {
+        Map<String, Spooled> byName = new TreeMap<>();
+        byId.values().forEach(next -> byName.merge(next.share.name(), next, (earlier, later) -> earlier.isUnwritten() || !later.isUnwritten() ? later : earlier));
+        return byName.values().stream().map(spooled -> spooled.share).toList();
+    }
+
+    public Pages read(ListedShare share) {
+        var objects = new ContentsEditor(Pages.EMPTY, 0, Runnable::run);
+        var changes = new ByteWriter();
+        for (Supplier<Slice> piece : flushed(share).pieces) {
+            Slice bytes = piece.get();
+            changes.writeRaw(bytes.array(), bytes.offset(), bytes.length());
+            // Scattered changes rewrite every page, so a large share takes many at once.
+            if (changes.size() >= Math.min(maxBufferedBytes, objects.fold().bytes() / 4)) {
+                objects.applyInBulk(changes.toSlice());
+                changes = new ByteWriter();
+            }
+        }
+        objects.applyInBulk(changes.toSlice());
+        return objects.fold();
+    }
+
+    private Spooled flushed(ListedShare share) {
+        Spooled spooled = Objects.requireNonNull(byId.get(share.id()));
+        spooled.flush();
+        return spooled;
+    }
+}
