@@ -57,7 +57,11 @@ export const writePosition = (out: Writer, { commit, part }: HistoryPosition): W
     .bigVarint(field(commit, 1))
     .varint(part);
 
-export const readListedShare = (input: Reader): ListedShare => ({ id: input.varint(), name: input.string(), generation: input.varint() });
+export const readListedShare = (input: Reader): ListedShare => ({
+  id: input.varint(),
+  name: input.string(),
+  generation: input.varint(),
+});
 
 export const readConsumer = (input: Reader): ConsumerEntry => ({
   name: input.string(),

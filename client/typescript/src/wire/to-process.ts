@@ -1,7 +1,14 @@
 import type { Key } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { type Bookmark, readBookmark } from './bookmark.js';
-import { type ConsumerEntry, type HistoryPosition, type ListedShare, readConsumer, readListedShare, readPosition } from './history.js';
+import {
+  type ConsumerEntry,
+  type HistoryPosition,
+  type ListedShare,
+  readConsumer,
+  readListedShare,
+  readPosition,
+} from './history.js';
 import { readId, type TransactionId } from './id.js';
 import { readResumePoint, type ResumePoint } from './resume-point.js';
 
@@ -75,7 +82,15 @@ export type ToProcess =
   | { kind: 'consumers'; request: number; cluster: bigint; time: number; consumers: ConsumerEntry[] }
   | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
-  | { kind: 'present'; request: number; cluster: bigint; earliest: number; latest: number; version: bigint; shares: ListedShare[] }
+  | {
+      kind: 'present';
+      request: number;
+      cluster: bigint;
+      earliest: number;
+      latest: number;
+      version: bigint;
+      shares: ListedShare[];
+    }
   | { kind: 'ticket'; request: number; ticket: Uint8Array }
   | { kind: 'deleted'; shares: number[] }
   | { kind: 'shareNames'; request: number; names: string[] }
@@ -167,7 +182,15 @@ function readMessage(input: Reader): ToProcess {
     case 82:
       return { kind: 'notRetained', request: input.varint(), wholeAfter: input.varint() };
     case 83:
-      return { kind: 'present', request: input.varint(), cluster: input.i64(), earliest: input.varint(), latest: input.varint(), version: input.bigVarint(), shares: input.list(readListedShare) };
+      return {
+        kind: 'present',
+        request: input.varint(),
+        cluster: input.i64(),
+        earliest: input.varint(),
+        latest: input.varint(),
+        version: input.bigVarint(),
+        shares: input.list(readListedShare),
+      };
     case 31:
       return {
         kind: 'located',

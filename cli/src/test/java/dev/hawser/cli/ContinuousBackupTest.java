@@ -1,25 +1,26 @@
 package dev.hawser.cli;
 
-import java.util.function.BooleanSupplier;
-import dev.hawser.launch.ClusterPlan;
-import java.util.Comparator;
-import java.nio.file.Files;
-import dev.hawser.Hawser;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.concurrent.locks.LockSupport;
-import dev.hawser.OutcomeUnknownException;
-import java.nio.file.Path;
-import dev.hawser.Ref;
-import java.util.Set;
-import dev.hawser.SharedMap;
-import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.hawser.testkit.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Hawser;
+import dev.hawser.OutcomeUnknownException;
+import dev.hawser.Ref;
+import dev.hawser.SharedMap;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ContinuousBackupTest {
     record Slot(Ref<String> box, Set<Ref<String>> neighbours) {}
@@ -63,7 +64,9 @@ class ContinuousBackupTest {
             assertThat(hawser.list("empty")).isEmpty();
             hawser.open("call");
             assertThat(slotIn(hawser, "yard").box().get(hawser.snapshot())).isEqualTo("loaded");
-            assertThat(hawser("backup", "--follow", "-c", restored.addresses(), folder).failed()).contains("another cluster");
+            assertThat(hawser("backup", "--follow", "-c", restored.addresses(), folder)
+                            .failed())
+                    .contains("another cluster");
         }
     }
 
@@ -76,9 +79,13 @@ class ContinuousBackupTest {
             SharedMap<String, String> boxes = hawser.open("port/call").map("boxes", String.class);
             hawser.run(tx -> boxes.put(tx, "b1", "lost"));
 
-            assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/call").failed()).contains("overwrites nothing");
+            assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/call")
+                            .failed())
+                    .contains("overwrites nothing");
             for (int run = 0; run < 2; run++) {
-                assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/*", "--as", "old/*").succeeded()).contains("2 objects in 2 shares");
+                assertThat(hawser("restore", "-c", cluster.addresses(), folder, "--shares", "port/*", "--as", "old/*")
+                                .succeeded())
+                        .contains("2 objects in 2 shares");
             }
 
             SharedMap<String, String> restored = hawser.open("old/call").map("boxes", String.class);
@@ -94,10 +101,14 @@ class ContinuousBackupTest {
         Set<Long> confirmed;
         try (var cluster = TestCluster.start(1);
                 var tellers = new Tellers(cluster.connect(), 3)) {
-            following(cluster, () -> {
-                await(() -> !Files.exists(folder.resolve("00000001.backup")));
-                tellers.finishWithoutFailures();
-            }, "--keep", "2s");
+            following(
+                    cluster,
+                    () -> {
+                        await(() -> !Files.exists(folder.resolve("00000001.backup")));
+                        tellers.finishWithoutFailures();
+                    },
+                    "--keep",
+                    "2s");
             confirmed = tellers.confirmed();
         }
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
@@ -141,7 +152,10 @@ class ContinuousBackupTest {
 
     /** Runs the backup from before the work until it has all of that. */
     private void following(TestCluster cluster, Runnable work, String... options) throws InterruptedException {
-        Object[] command = Stream.concat(Stream.of("backup", "--follow", "-c", cluster.addresses(), folder.toString()), Stream.of(options)).toArray();
+        Object[] command = Stream.concat(
+                        Stream.of("backup", "--follow", "-c", cluster.addresses(), folder.toString()),
+                        Stream.of(options))
+                .toArray();
         var backup = new Thread(() -> hawser(command));
         backup.start();
         try {
@@ -164,7 +178,9 @@ class ContinuousBackupTest {
 
     private Path lastLog() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.filter(file -> file.toString().endsWith(".log")).max(Comparator.naturalOrder()).orElseThrow();
+            return files.filter(file -> file.toString().endsWith(".log"))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
         }
     }
 }

@@ -1,11 +1,11 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.NotRetainedException;
-import dev.hawser.cli.common.TimeOption;
 import dev.hawser.Hawser;
+import dev.hawser.NotRetainedException;
 import dev.hawser.cli.admin.Operator;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.cli.common.TimeOption;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ReadOnlyStatus;
 import java.io.IOException;
@@ -22,8 +22,9 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "backup",
         header = "Write all shares as of one moment to a file, or keep a continuous backup in a folder.",
-        description = "The cluster goes on working. The backup holds every commit that was confirmed before the command began."
-                + " It takes the admin right, and for a while twice the backup's room on the disk.")
+        description =
+                "The cluster goes on working. The backup holds every commit that was confirmed before the command began."
+                        + " It takes the admin right, and for a while twice the backup's room on the disk.")
 public final class BackupCommand extends PrintingCommand {
     private static final Duration FOLLOWING_DEADLINE = Duration.ofMinutes(1);
 
@@ -47,10 +48,18 @@ public final class BackupCommand extends PrintingCommand {
                     "First make the cluster refuse writes, so that the backup lacks no commit. That lasts until 'hawser read-only off'.")
     private boolean isLast;
 
-    @Option(names = "--follow", description = "Go on, and add every commit to the folder. Run it again to resume. 'hawser restore --at' restores any moment since.")
+    @Option(
+            names = "--follow",
+            description =
+                    "Go on, and add every commit to the folder. Run it again to resume. 'hawser restore --at' restores any moment since.")
     private boolean follows;
 
-    @Option(names = "--keep", paramLabel = "SPAN", converter = TimeOption.SpanConverter.class, description = "With --follow, delete the files that only moments older than this need, such as 7d. Otherwise all are kept.")
+    @Option(
+            names = "--keep",
+            paramLabel = "SPAN",
+            converter = TimeOption.SpanConverter.class,
+            description =
+                    "With --follow, delete the files that only moments older than this need, such as 7d. Otherwise all are kept.")
     private @Nullable Duration keep;
 
     @Override
@@ -58,7 +67,10 @@ public final class BackupCommand extends PrintingCommand {
         Path path = Objects.requireNonNull(file);
         check(path);
         Duration patience = Duration.ofSeconds(patienceSeconds);
-        try (Hawser hawser = cluster.builder().asOperator().deadline(follows ? FOLLOWING_DEADLINE : patience).connect()) {
+        try (Hawser hawser = cluster.builder()
+                .asOperator()
+                .deadline(follows ? FOLLOWING_DEADLINE : patience)
+                .connect()) {
             if (follows) {
                 // This fails at once without the admin right.
                 hawser.admin("status", "{}");
@@ -75,7 +87,10 @@ public final class BackupCommand extends PrintingCommand {
 
     private void check(Path path) {
         if (follows ? isLast : keep != null) {
-            throw new IllegalArgumentException(follows ? "A continuous backup cannot be the last. Leave out --last or --follow." : "--keep goes with --follow.");
+            throw new IllegalArgumentException(
+                    follows
+                            ? "A continuous backup cannot be the last. Leave out --last or --follow."
+                            : "--keep goes with --follow.");
         } else if (keep != null && keep.toSeconds() < 1) {
             throw new IllegalArgumentException("--keep takes at least a second.");
         } else if (follows ? Files.isRegularFile(path) : Files.exists(path)) {

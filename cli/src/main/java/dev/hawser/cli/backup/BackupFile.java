@@ -1,30 +1,21 @@
 package dev.hawser.cli.backup;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import dev.hawser.kernel.keys.KeyRange;
-import java.util.Objects;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.zip.CRC32C;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,5 +146,4 @@ public final class BackupFile implements Closeable {
     public void close() throws IOException {
         in.close();
     }
-
 }

@@ -1,20 +1,21 @@
 package dev.hawser.cli.backup;
 
-import java.util.stream.Collectors;
-import java.nio.file.Files;
+import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.history.HistoryPosition;
 import java.io.IOException;
-import dev.hawser.client.backup.Increment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The files of a continuous backup. {@code N.backup} is a <em>base</em>, which is an ordinary backup. {@code N.log} and the logs with the
  * next numbers have the increments that follow it. No file is ever changed but by appending, and a new run begins a new log.
@@ -81,8 +82,10 @@ record BackupFolder(Path path) {
             try (var in = new RecordReader(log(number))) {
                 in.readHead(LOG_MAGIC);
                 HistoryPosition reached = position;
-                if (!in.read(head -> head.readLong() == manifest.cluster() && areAlike(HistoryPosition.read(head), reached))) {
-                    return new End(position, Objects.requireNonNullElse(fault, "something is missing before " + log(number)));
+                if (!in.read(head ->
+                        head.readLong() == manifest.cluster() && areAlike(HistoryPosition.read(head), reached))) {
+                    return new End(
+                            position, Objects.requireNonNullElse(fault, "something is missing before " + log(number)));
                 }
                 // A run that was killed may have left half a record, and the next has gone on before that.
                 fault = null;
@@ -101,7 +104,8 @@ record BackupFolder(Path path) {
     }
 
     private static boolean areAlike(HistoryPosition one, HistoryPosition other) {
-        return one.equals(other) || (Increment.wholeTimeAt(one) == other.time() && Increment.wholeTimeAt(other) == one.time());
+        return one.equals(other)
+                || (Increment.wholeTimeAt(one) == other.time() && Increment.wholeTimeAt(other) == one.time());
     }
 
     /** Deletes the files that no moment from this one on needs. */

@@ -1,22 +1,22 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.admin.ClusterStatus;
-import java.time.Duration;
-import java.util.concurrent.ForkJoinPool;
-import dev.hawser.cli.common.Futures;
 import dev.hawser.Hawser;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.RollingCopy;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.hawser.client.backup.RollingCopy;
 import java.util.SplittableRandom;
-import dev.hawser.client.backup.Spool;
-import dev.hawser.server.admin.Json;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.locks.LockSupport;
 
 /** Takes copies of one moment, which need memory for only a few shares at a time. */
 public final class Copies {
@@ -35,7 +35,8 @@ public final class Copies {
                 LockSupport.parkNanos(REST.toNanos());
                 hinderedNanos += System.nanoTime() - startNanos;
                 if (hinderedNanos > patience.toNanos()) {
-                    throw new IllegalStateException("No copy was taken, because " + obstacle.get() + ". See 'hawser status'.");
+                    throw new IllegalStateException(
+                            "No copy was taken, because " + obstacle.get() + ". See 'hawser status'.");
                 }
             }
         }
@@ -68,6 +69,7 @@ public final class Copies {
 
     /** Tells whether any store keeps history. This takes the admin right. */
     static boolean hasHistory(Hawser hawser) {
-        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class).history().stores().stream().anyMatch(store -> store.wholeMicros() > 0 || store.bytes() > 0 || store.fetching());
+        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class).history().stores().stream()
+                .anyMatch(store -> store.wholeMicros() > 0 || store.bytes() > 0 || store.fetching());
     }
 }

@@ -1,35 +1,35 @@
 package dev.hawser.cli.backup;
 
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
 import dev.hawser.ConnectionState;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import dev.hawser.Feed;
-import dev.hawser.client.feed.FeedReader;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import dev.hawser.cli.common.Futures;
 import dev.hawser.Hawser;
+import dev.hawser.NotRetainedException;
+import dev.hawser.UnavailableException;
+import dev.hawser.cli.common.Futures;
+import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.HawserClient;
-import java.util.HexFormat;
-import dev.hawser.kernel.history.HistoryPosition;
-import java.io.IOException;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.IncrementReader;
-import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import dev.hawser.NotRetainedException;
-import org.jspecify.annotations.Nullable;
+import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.history.HistoryPosition;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.hawser.cli.common.TimeOption;
-import dev.hawser.UnavailableException;
-import java.nio.file.DirectoryStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a continuous backup up to date. It copies the cluster only for its first base, or if it has been away for longer than the history
@@ -64,11 +64,14 @@ final class Follower {
     /** Goes on through outages, until the thread is interrupted or the cluster or the disk refuses. */
     void run() throws IOException {
         Files.createDirectories(folder.path());
-        try (FileChannel lock = FileChannel.open(folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel lock =
+                FileChannel.open(folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             if (lock.tryLock() == null) {
-                throw new IllegalStateException("Another 'hawser backup --follow' is writing to " + folder.path() + ".");
+                throw new IllegalStateException(
+                        "Another 'hawser backup --follow' is writing to " + folder.path() + ".");
             }
-            try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(folder.path(), "[0-9]*.{backup,log}.*.partial")) {
+            try (DirectoryStream<Path> unfinished =
+                    Files.newDirectoryStream(folder.path(), "[0-9]*.{backup,log}.*.partial")) {
                 for (Path file : unfinished) {
                     Files.delete(file);
                 }
@@ -85,10 +88,12 @@ final class Follower {
         try {
             follow(Futures.await(hawser.feeds().present("*", 0)).cluster());
         } catch (NotRetainedException lost) {
-            report.accept("The cluster no longer has the commits that follow this backup. The moments until the next base cannot be restored.");
+            report.accept(
+                    "The cluster no longer has the commits that follow this backup. The moments until the next base cannot be restored.");
             hasGap = true;
         } catch (UnavailableException outage) {
-            if (hawser.state() == ConnectionState.CLOSED || Thread.currentThread().isInterrupted()) {
+            if (hawser.state() == ConnectionState.CLOSED
+                    || Thread.currentThread().isInterrupted()) {
                 throw outage;
             }
             report.accept("Still trying: " + outage.getMessage());
@@ -98,9 +103,12 @@ final class Follower {
     }
 
     private void follow(long cluster) throws IOException {
-        int number = Stream.concat(folder.bases().stream(), folder.logs().stream()).reduce(0, Math::max) + 1;
+        int number =
+                Stream.concat(folder.bases().stream(), folder.logs().stream()).reduce(0, Math::max) + 1;
         if (!folder.bases().isEmpty() && folder.manifest(folder.bases().last()).cluster() != cluster) {
-            throw new IllegalStateException(folder.path() + " holds the backup of another cluster. One that was restored or recovered needs a new folder too.");
+            throw new IllegalStateException(
+                    folder.path()
+                            + " holds the backup of another cluster. One that was restored or recovered needs a new folder too.");
         }
         if (hasGap || folder.bases().isEmpty()) {
             reportBase(Copies.backUp(hawser, folder.base(number), patience));
@@ -109,9 +117,12 @@ final class Follower {
         int base = folder.bases().last();
         HistoryPosition position = folder.readLogs(base, increment -> true).position();
         // The cluster needs the consumer only to warn when the backup falls behind.
-        String consumer = "backup/" + HexFormat.of().toHexDigits(folder.path().toRealPath().toString().hashCode());
+        String consumer = "backup/"
+                + HexFormat.of()
+                        .toHexDigits(folder.path().toRealPath().toString().hashCode());
         Feed progress = hawser.feed(consumer, "*", Feed.Start.NOW);
-        report.accept("Following the cluster from cluster time %d, as the consumer '%s'.".formatted(position.time(), consumer));
+        report.accept("Following the cluster from cluster time %d, as the consumer '%s'."
+                .formatted(position.time(), consumer));
 
         var reader = new IncrementReader(hawser.feeds(), "*", position);
         for (; ; number++) {
@@ -126,7 +137,8 @@ final class Follower {
     }
 
     /** Returns the position at which the log has become full or old enough to end. */
-    private HistoryPosition fill(RecordWriter log, Increment first, IncrementReader reader, Feed progress) throws IOException {
+    private HistoryPosition fill(RecordWriter log, Increment first, IncrementReader reader, Feed progress)
+            throws IOException {
         long startNanos = System.nanoTime();
         long syncedNanos = startNanos;
         long acknowledgedNanos = startNanos;
@@ -134,7 +146,8 @@ final class Follower {
         for (Increment next = first; ; next = Futures.await(reader.next())) {
             bytes += log.write(next::write);
             long nowNanos = System.nanoTime();
-            boolean isOver = bytes >= LOG_BYTES || nowNanos - startNanos >= baseInterval().toNanos();
+            boolean isOver = bytes >= LOG_BYTES
+                    || nowNanos - startNanos >= baseInterval().toNanos();
             if (isOver || reader.isCaughtUp() || nowNanos - syncedNanos >= SYNC_EVERY.toNanos()) {
                 log.sync();
                 syncedNanos = nowNanos;
@@ -164,7 +177,8 @@ final class Follower {
             logBytes += Files.size(folder.log(log));
         }
         Instant dueAt = folder.manifest(base).takenAt().plus(baseInterval());
-        if (logBytes >= Math.max(LOG_BYTES, LOG_BYTES_PER_BASE_BYTE * Files.size(folder.base(base))) || (logBytes > 0 && dueAt.isBefore(Instant.now()))) {
+        if (logBytes >= Math.max(LOG_BYTES, LOG_BYTES_PER_BASE_BYTE * Files.size(folder.base(base)))
+                || (logBytes > 0 && dueAt.isBefore(Instant.now()))) {
             merging = CompletableFuture.runAsync(() -> merge(number, time), merger);
         }
     }
@@ -177,7 +191,8 @@ final class Follower {
                 folder.dropBefore(Instant.now().minus(keep));
             }
         } catch (IOException | IllegalStateException failure) {
-            report.accept("Cannot write a new base: " + failure.getMessage() + " Run 'hawser restore --check' on the folder.");
+            report.accept("Cannot write a new base: " + failure.getMessage()
+                    + " Run 'hawser restore --check' on the folder.");
         }
     }
 

@@ -16,7 +16,15 @@ import java.util.List;
  * @param cluster the id of the cluster, or 0 if it is not known
  * @param ids for each share, what the history of that cluster calls it. There are none if the cluster is not known
  */
-public record Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations, long cluster, List<Integer> ids) {
+public record Manifest(
+        long id,
+        long time,
+        Instant takenAt,
+        List<String> shares,
+        long objects,
+        List<Long> generations,
+        long cluster,
+        List<Integer> ids) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
         this(id, time, takenAt, shares, objects, generations, 0, List.of());
@@ -28,7 +36,9 @@ public record Manifest(long id, long time, Instant takenAt, List<String> shares,
                 .writeVarint(takenAt.toEpochMilli())
                 .writeStrings(shares)
                 .writeVarint(objects)
-                .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation)).writeLong(cluster).writeInts(ids);
+                .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation))
+                .writeLong(cluster)
+                .writeInts(ids);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -41,6 +51,16 @@ public record Manifest(long id, long time, Instant takenAt, List<String> shares,
         List<Long> generations =
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
-        return format < 3 ? new Manifest(id, time, takenAt, shares, objects, generations) : new Manifest(id, time, takenAt, shares, objects, generations, in.readLong(), in.readList(ByteReader::readInt));
+        return format < 3
+                ? new Manifest(id, time, takenAt, shares, objects, generations)
+                : new Manifest(
+                        id,
+                        time,
+                        takenAt,
+                        shares,
+                        objects,
+                        generations,
+                        in.readLong(),
+                        in.readList(ByteReader::readInt));
     }
 }

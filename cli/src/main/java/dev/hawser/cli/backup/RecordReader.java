@@ -1,16 +1,17 @@
 package dev.hawser.cli.backup;
 
-import java.io.BufferedInputStream;
 import dev.hawser.kernel.bytes.ByteReader;
-import java.util.zip.CRC32C;
+import dev.hawser.kernel.bytes.MalformedException;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
-import java.nio.file.Files;
-import java.util.function.Function;
 import java.io.IOException;
-import dev.hawser.kernel.bytes.MalformedException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
 /**
  * Reads a file of a backup: four bytes for its kind, four for the format, and then records. A record is its length (4 bytes), a CRC-32C (4),
  * and its bytes. The checksum runs on through all the records so far, so a record that is missing, moved or from another file shows as
@@ -48,7 +49,8 @@ final class RecordReader implements Closeable {
         }
         int format = in.readInt();
         if (format < 1 || format > BackupFile.FORMAT) {
-            throw new IOException("%s has format %d, and this release reads up to format %d".formatted(path, format, BackupFile.FORMAT));
+            throw new IOException("%s has format %d, and this release reads up to format %d"
+                    .formatted(path, format, BackupFile.FORMAT));
         }
         return format;
     }

@@ -1,17 +1,18 @@
 package dev.hawser.cli.backup;
 
-import java.io.BufferedOutputStream;
 import dev.hawser.kernel.bytes.ByteWriter;
-import java.util.zip.CRC32C;
-import java.nio.channels.Channels;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.util.function.Consumer;
 import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
 /** Writes what {@link RecordReader} reads. */
 final class RecordWriter implements Closeable {
     private final FileChannel file;

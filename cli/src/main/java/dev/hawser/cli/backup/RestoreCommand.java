@@ -1,16 +1,16 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
-import dev.hawser.client.backup.Increment;
-import java.util.NavigableMap;
-import dev.hawser.cli.common.TimeOption;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.cli.common.TimeOption;
+import dev.hawser.client.backup.Increment;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         header = "Fill a new cluster from a backup, or restore some shares into one that is in use.",
-        description = "To restore all shares, make the cluster with 'hawser init --for-restore', and start its servers. It serves nothing until"
+        description =
+                "To restore all shares, make the cluster with 'hawser init --for-restore', and start its servers. It serves nothing until"
                         + " this command has finished. If the command is interrupted, run it again.")
 public final class RestoreCommand extends PrintingCommand {
     private static final Duration DEADLINE = Duration.ofMinutes(2);
@@ -32,13 +33,24 @@ public final class RestoreCommand extends PrintingCommand {
     @Parameters(paramLabel = "FILE|FOLDER", description = "What 'hawser backup' wrote.")
     private @Nullable Path source;
 
-    @Option(names = "--at", paramLabel = "TIME", converter = TimeOption.Converter.class, description = "The moment of a continuous backup, if not its last: " + TimeOption.FORMS + ".")
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            converter = TimeOption.Converter.class,
+            description = "The moment of a continuous backup, if not its last: " + TimeOption.FORMS + ".")
     private @Nullable TimeOption at;
 
-    @Option(names = "--shares", paramLabel = "PATTERN", description = "Restore only these, such as yard/007 or 'yard/*', into a cluster that is in use. Nothing is overwritten.")
+    @Option(
+            names = "--shares",
+            paramLabel = "PATTERN",
+            description =
+                    "Restore only these, such as yard/007 or 'yard/*', into a cluster that is in use. Nothing is overwritten.")
     private @Nullable String pattern;
 
-    @Option(names = "--as", paramLabel = "PATTERN", description = "Give them other names, such as recovered/007 or 'recovered/*'.")
+    @Option(
+            names = "--as",
+            paramLabel = "PATTERN",
+            description = "Give them other names, such as recovered/007 or 'recovered/*'.")
     private @Nullable String newPattern;
 
     @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")
@@ -50,7 +62,8 @@ public final class RestoreCommand extends PrintingCommand {
         if (!(Files.isRegularFile(path) || Files.isDirectory(path)) || !Files.isReadable(path)) {
             throw new IllegalArgumentException("Cannot read " + path + ".");
         } else if (at != null && !Files.isDirectory(path)) {
-            throw new IllegalArgumentException(path + " holds only one moment. --at takes the folder of 'hawser backup --follow'.");
+            throw new IllegalArgumentException(
+                    path + " holds only one moment. --at takes the folder of 'hawser backup --follow'.");
         } else if (newPattern != null && pattern == null) {
             throw new IllegalArgumentException("--as goes with --shares.");
         }
@@ -61,7 +74,8 @@ public final class RestoreCommand extends PrintingCommand {
                 restoreFile(path);
             }
         } catch (IOException failure) {
-            throw new IllegalStateException(failure instanceof FileSystemException ? failure.toString() : failure.getMessage(), failure);
+            throw new IllegalStateException(
+                    failure instanceof FileSystemException ? failure.toString() : failure.getMessage(), failure);
         }
         return 0;
     }
@@ -69,7 +83,9 @@ public final class RestoreCommand extends PrintingCommand {
     private void restoreFolder(BackupFolder folder) throws IOException {
         RestorePoint point = RestorePoint.find(folder, at);
         if (!checkOnly) {
-            out().printf("Restoring %s. If this is interrupted, run it again with --at cluster:%d.%n", point.timeOfDay(), point.time());
+            out().printf(
+                            "Restoring %s. If this is interrupted, run it again with --at cluster:%d.%n",
+                            point.timeOfDay(), point.time());
         } else if (at == null) {
             checkAllMoments(folder);
         }
@@ -86,7 +102,8 @@ public final class RestoreCommand extends PrintingCommand {
         for (int base : folder.bases()) {
             Manifest manifest = BackupFile.verify(folder.base(base));
             if (manifest.time() > reached) {
-                out().println((reached < 0 ? "Its first moment is " : "It has a gap that ends at ") + manifest.takenAt() + ".");
+                out().println((reached < 0 ? "Its first moment is " : "It has a gap that ends at ") + manifest.takenAt()
+                        + ".");
             }
             BackupFolder.End end = folder.readLogs(base, increment -> true);
             if (end.fault() != null) {
@@ -100,14 +117,19 @@ public final class RestoreCommand extends PrintingCommand {
         if (checkOnly) {
             out().println(source + " is whole: " + BackupCommand.describe(BackupFile.verify(path)) + ".");
         } else if (pattern == null) {
-            Manifest manifest = Restorer.restore(path, () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
+            Manifest manifest = Restorer.restore(
+                    path,
+                    () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
             out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
         } else {
             Manifest manifest = BackupFile.verify(path);
-            NavigableMap<Integer, String> targets = ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
+            NavigableMap<Integer, String> targets =
+                    ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
             try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
                 long objects = new ShareRestorer(path, manifest, targets, hawser).restore();
-                out().printf("Restored %,d objects in %,d shares, as of %s.%n", objects, targets.size(), manifest.takenAt());
+                out().printf(
+                                "Restored %,d objects in %,d shares, as of %s.%n",
+                                objects, targets.size(), manifest.takenAt());
             }
         }
     }

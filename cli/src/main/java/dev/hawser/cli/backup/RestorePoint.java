@@ -1,24 +1,25 @@
 package dev.hawser.cli.backup;
 
-import java.util.ArrayList;
-import dev.hawser.kernel.objects.Change;
-import java.time.temporal.ChronoUnit;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.hawser.kernel.history.HistoryRecord;
-import java.io.IOException;
+import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
-import java.time.Instant;
-import java.util.List;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.NamePatterns;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import java.io.IOException;
 import java.nio.file.Path;
-import dev.hawser.client.backup.Spool;
-import dev.hawser.cli.common.TimeOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** One moment of a continuous backup, and the base from which it is reached. */
 record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay) {
     /**
@@ -34,20 +35,31 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
         Manifest next = null;
         for (int base : folder.bases().descendingSet()) {
             Manifest manifest = folder.manifest(base);
-            if (timeOfDay == null ? manifest.time() <= time : !manifest.takenAt().isAfter(timeOfDay)) {
+            if (timeOfDay == null
+                    ? manifest.time() <= time
+                    : !manifest.takenAt().isAfter(timeOfDay)) {
                 var search = new Search(manifest, time, timeOfDay == null ? Long.MAX_VALUE : microsOf(timeOfDay));
                 String fault = folder.readLogs(base, search::take).fault();
                 if (at == null ? fault != null : !search.hasArrived) {
-                    throw new IllegalStateException("%s reaches only as far as %s%s%s. To restore that moment, give --at cluster:%d."
-                            .formatted(folder.path(), search.timeOfDay(), fault == null ? "" : ", because " + fault, next == null ? "" : ", and begins again at " + next.takenAt(), search.time));
+                    throw new IllegalStateException(
+                            "%s reaches only as far as %s%s%s. To restore that moment, give --at cluster:%d."
+                                    .formatted(
+                                            folder.path(),
+                                            search.timeOfDay(),
+                                            fault == null ? "" : ", because " + fault,
+                                            next == null ? "" : ", and begins again at " + next.takenAt(),
+                                            search.time));
                 }
-                return new RestorePoint(folder, base, search.time, Objects.requireNonNullElse(timeOfDay, search.timeOfDay()));
+                return new RestorePoint(
+                        folder, base, search.time, Objects.requireNonNullElse(timeOfDay, search.timeOfDay()));
             }
             next = manifest;
         }
-        throw new IllegalArgumentException(next == null
-                ? folder.path() + " holds no continuous backup. 'hawser backup --follow' makes one."
-                : "%s begins at %s (cluster time %d), which is after %s.".formatted(folder.path(), next.takenAt(), next.time(), at));
+        throw new IllegalArgumentException(
+                next == null
+                        ? folder.path() + " holds no continuous backup. 'hawser backup --follow' makes one."
+                        : "%s begins at %s (cluster time %d), which is after %s."
+                                .formatted(folder.path(), next.takenAt(), next.time(), at));
     }
 
     /** Finds the last whole moment that is within two limits. */
@@ -107,7 +119,12 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             Manifest manifest = file.manifest();
             List<Consumer<Change>> copies = new ArrayList<>();
             for (int i = 0; i < manifest.shares().size(); i++) {
-                copies.add(spool.addCopy(new ListedShare(manifest.ids().get(i), manifest.shares().get(i), manifest.generations().get(i)), manifest.time()));
+                copies.add(spool.addCopy(
+                        new ListedShare(
+                                manifest.ids().get(i),
+                                manifest.shares().get(i),
+                                manifest.generations().get(i)),
+                        manifest.time()));
             }
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 block.objects().forEach(copies.get(block.share()));

@@ -1,14 +1,9 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.Hawser;
-import dev.hawser.Outcome;
-import dev.hawser.RefusalReason;
 import dev.hawser.Share;
-import dev.hawser.TransactionOptions;
-import dev.hawser.UnavailableException;
 import dev.hawser.cli.backup.LargeShares.Placed;
-import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
@@ -22,18 +17,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -70,7 +60,7 @@ public final class Restorer {
     private Restorer(Hawser hawser, String order) {
         this.order = order;
         this.hawser = hawser;
-writes = new BulkWriter(hawser, "restore");
+        writes = new BulkWriter(hawser, "restore");
     }
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
@@ -126,9 +116,9 @@ writes = new BulkWriter(hawser, "restore");
             to = endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-put(hidden.get(block.share()), block);
-}
-writes.awaitAll();
+                put(hidden.get(block.share()), block);
+            }
+            writes.awaitAll();
             shares.forEach(Share::close);
         }
     }
@@ -198,9 +188,9 @@ writes.awaitAll();
         return Json.read(hawser.admin(command, arguments), Order.Done.class).directoryVersion();
     }
 
-private void put(String share, Block block) {
-writes.submit(tx -> {
-ShareWriter writer = tx.writer(share);
+    private void put(String share, Block block) {
+        writes.submit(tx -> {
+            ShareWriter writer = tx.writer(share);
             // The read makes a late copy from an interrupted run lose, where it would else overwrite newer commits.
             writer.dependOn(block.range());
             if (writer.pages().firstIn(block.range()) == null) {
@@ -209,6 +199,6 @@ ShareWriter writer = tx.writer(share);
                 hawser.admin("confirm-restore", order);
                 block.objects().forEach(writer::write);
             }
-});
-}
+        });
+    }
 }

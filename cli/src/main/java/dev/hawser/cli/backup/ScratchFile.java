@@ -1,17 +1,18 @@
 package dev.hawser.cli.backup;
 
-import java.nio.channels.Channels;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.bytes.Slice;
 import java.io.Closeable;
 import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Predicate;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.client.backup.Spool;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+
 /** A temporary file for a spool. It is gone once it is closed, and on Unix also if the process is killed. */
 public final class ScratchFile implements Spool.Scratch, Closeable {
     private static final int BUFFERED_BYTES = 16 << 20;
@@ -21,7 +22,11 @@ public final class ScratchFile implements Spool.Scratch, Closeable {
 
     public ScratchFile(Path folder) throws IOException {
         this.folder = folder;
-        file = FileChannel.open(Files.createTempFile(folder, "hawser-", ".partial"), StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+        file = FileChannel.open(
+                Files.createTempFile(folder, "hawser-", ".partial"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     /** Returns the folder for commands that have none of their own to write to. */
@@ -60,7 +65,8 @@ public final class ScratchFile implements Spool.Scratch, Closeable {
     }
 
     private IllegalStateException explain(IOException failure) {
-        return new IllegalStateException("Cannot use a temporary file in " + folder + ": " + failure.getMessage(), failure);
+        return new IllegalStateException(
+                "Cannot use a temporary file in " + folder + ": " + failure.getMessage(), failure);
     }
 
     @Override

@@ -1,32 +1,33 @@
 package dev.hawser.cli.backup;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.objects.Effects;
-import java.util.HashMap;
 import dev.hawser.Hawser;
-import dev.hawser.client.HawserClient;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import dev.hawser.server.directory.NamePatterns;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hawser.client.copy.Pages;
-import java.nio.file.Path;
-import dev.hawser.client.raw.RawSnapshot;
-import dev.hawser.kernel.values.Reference;
-import java.util.Set;
 import dev.hawser.Share;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.server.directory.NamePatterns;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Restores some shares of a backup into a cluster that is in use. It overwrites nothing, and can be interrupted and run again. */
 final class ShareRestorer {
     private final Path path;
@@ -42,12 +43,14 @@ final class ShareRestorer {
     private final List<List<Integer>> batches = new ArrayList<>();
     private final boolean isSameCluster;
 
-    ShareRestorer(Path path, Manifest manifest, NavigableMap<Integer, String> targets, Hawser hawser) throws IOException {
+    ShareRestorer(Path path, Manifest manifest, NavigableMap<Integer, String> targets, Hawser hawser)
+            throws IOException {
         this.path = path;
         this.manifest = manifest;
         this.targets = targets;
         this.hawser = hawser;
-        isSameCluster = manifest.cluster() == ((HawserClient) hawser).feeds().cluster().getAsLong();
+        isSameCluster =
+                manifest.cluster() == ((HawserClient) hawser).feeds().cluster().getAsLong();
         long[] allSizes = Restorer.sizesOfShares(path, manifest);
         List<Integer> chosen = List.copyOf(targets.keySet());
         long[] sizes = chosen.stream().mapToLong(share -> allSizes[share]).toArray();
@@ -62,7 +65,8 @@ final class ShareRestorer {
         String[] pieces = pattern.split("\\*", -1);
         String[] newPieces = newPattern.split("\\*", -1);
         if (pieces.length != newPieces.length) {
-            throw new IllegalArgumentException("--as needs as many stars as --shares, as in --shares 'yard/*' --as 'recovered/*'.");
+            throw new IllegalArgumentException(
+                    "--as needs as many stars as --shares, as in --shares 'yard/*' --as 'recovered/*'.");
         }
         NavigableMap<Integer, String> targets = new TreeMap<>();
         for (int share = 0; share < names.size(); share++) {
@@ -70,7 +74,9 @@ final class ShareRestorer {
             if (NamePatterns.matches(pattern, name)) {
                 var target = new StringBuilder(newPieces[0]);
                 for (int piece = 1, from = pieces[0].length(); piece < pieces.length; piece++) {
-                    int to = piece == pieces.length - 1 ? name.length() - pieces[piece].length() : name.indexOf(pieces[piece], from);
+                    int to = piece == pieces.length - 1
+                            ? name.length() - pieces[piece].length()
+                            : name.indexOf(pieces[piece], from);
                     target.append(name, from, to).append(newPieces[piece]);
                     from = to + pieces[piece].length();
                 }
@@ -78,7 +84,8 @@ final class ShareRestorer {
             }
         }
         if (targets.isEmpty()) {
-            throw new IllegalArgumentException("The backup has no share that matches '" + pattern + "'. For a deleted share, give --at a time before the deletion.");
+            throw new IllegalArgumentException("The backup has no share that matches '" + pattern
+                    + "'. For a deleted share, give --at a time before the deletion.");
         } else if (Set.copyOf(targets.values()).size() < targets.size()) {
             throw new IllegalArgumentException("'" + newPattern + "' would give several shares one name.");
         }
@@ -93,7 +100,11 @@ final class ShareRestorer {
             var snapshot = (RawSnapshot) hawser.snapshot();
             for (int share : batch) {
                 ShareCopy created = snapshot.reader(targetOf(share)).base();
-                successors.put(new ShareIdentity(manifest.shares().get(share), manifest.generations().get(share)), new ShareIdentity(created.name(), created.generation()));
+                successors.put(
+                        new ShareIdentity(
+                                manifest.shares().get(share),
+                                manifest.generations().get(share)),
+                        new ShareIdentity(created.name(), created.generation()));
             }
             shares.forEach(Share::close);
         }
@@ -116,7 +127,8 @@ final class ShareRestorer {
                         if (block.share() == share) {
                             Block adapted = adapt(block, objects);
                             objects += block.objects().size();
-                            if (adapted.objects().stream().allMatch(put -> Arrays.equals(held.get(put.key()), put.object()))) {
+                            if (adapted.objects().stream()
+                                    .allMatch(put -> Arrays.equals(held.get(put.key()), put.object()))) {
                                 restored += block.objects().size();
                             } else if (writes != null) {
                                 writes.submit(tx -> put(adapted, tx.writer(targetOf(share))));
@@ -150,7 +162,9 @@ final class ShareRestorer {
     }
 
     private static IllegalStateException occupied(String share) {
-        return new IllegalStateException("The share '" + share + "' holds other data, and a restore overwrites nothing. Give another name with --as, or delete the share first.");
+        return new IllegalStateException(
+                "The share '" + share
+                        + "' holds other data, and a restore overwrites nothing. Give another name with --as, or delete the share first.");
     }
 
     private Block adapt(Block block, long objectsBefore) {
@@ -159,7 +173,10 @@ final class ShareRestorer {
             CollectionKey collection = isSameCluster ? null : CollectionKey.owning(put.key());
             boolean isQueued = collection != null && collection.kind() == CollectionKind.QUEUE;
             objects.add(new Change.Put(
-                    isQueued ? Effects.earlyAppendKey(Objects.requireNonNull(collection).prefix(), objectsBefore + objects.size()) : put.key(),
+                    isQueued
+                            ? Effects.earlyAppendKey(
+                                    Objects.requireNonNull(collection).prefix(), objectsBefore + objects.size())
+                            : put.key(),
                     Reference.replaceAll(put.object(), this::redirect)));
         }
         return new Block(block.share(), objects);

@@ -1,21 +1,22 @@
 package dev.hawser.cli.common;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.time.Duration;
 import dev.hawser.Hawser;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Objects;
 import dev.hawser.Outcome;
-import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.RefusalReason;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.raw.RawTransaction;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
 /** Runs many large transactions, as many at once as the cluster takes. Each must be safe to repeat. */
 public final class BulkWriter {
     private static final int MOST_IN_FLIGHT = 32;
@@ -44,10 +45,11 @@ public final class BulkWriter {
     }
 
     private Call start(Consumer<RawTransaction> body) {
-        return new Call(body, hawser.transactAsync(TransactionOptions.labelled(job).untilDurable(), tx -> {
-            body.accept((RawTransaction) tx);
-            return true;
-        }));
+        return new Call(
+                body, hawser.transactAsync(TransactionOptions.labelled(job).untilDurable(), tx -> {
+                    body.accept((RawTransaction) tx);
+                    return true;
+                }));
     }
 
     private void awaitInFlight(int most) {
@@ -90,12 +92,17 @@ public final class BulkWriter {
         try {
             outcome = call.outcome.join();
         } catch (CompletionException failed) {
-            throw new IllegalStateException("The " + job + " was stopped: " + Objects.requireNonNullElse(failed.getCause(), failed).getMessage(), failed);
+            throw new IllegalStateException(
+                    "The " + job + " was stopped: "
+                            + Objects.requireNonNullElse(failed.getCause(), failed)
+                                    .getMessage(),
+                    failed);
         }
         if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
             throw new IllegalStateException(
                     ("The data does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
-                            + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.").formatted(job));
+                                    + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.")
+                            .formatted(job));
         }
         if (!(outcome instanceof Outcome.Committed)) {
             throw new IllegalStateException("The " + job + " was interrupted: " + outcome + ". Run it again to go on.");

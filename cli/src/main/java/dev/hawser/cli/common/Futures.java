@@ -3,6 +3,7 @@ package dev.hawser.cli.common;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+
 /** Waits for the library's asynchronous parts. */
 public final class Futures {
     private Futures() {}

@@ -1,34 +1,38 @@
 package dev.hawser.cli.common;
 
-import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
-import picocli.CommandLine;
 import java.time.DateTimeException;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.time.format.ResolverStyle;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
 /** A moment as users type it. It is a time of day, or else a cluster time. */
 public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
-    public static final String FORMS = "14:05, 'yesterday 14:05', '2027-01-08 14:05:30', 2027-01-08T13:05:30Z, '10m ago', a commit's position, or cluster:TIME";
+    public static final String FORMS =
+            "14:05, 'yesterday 14:05', '2027-01-08 14:05:30', 2027-01-08T13:05:30Z, '10m ago', a commit's position, or cluster:TIME";
 
     private static final Pattern CLUSTER_TIME = Pattern.compile("cluster:(\\d{1,18})");
     private static final Pattern POSITION = Pattern.compile("[0-9a-f]{16}-([0-7][0-9a-f]{15})[0-9a-f]{48}");
-    private static final Pattern SPAN_PART = Pattern.compile("\\G\\s*(\\d{1,9}(?:\\.\\d+)?)\\s*(ms|s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?|w|weeks?)(?![a-z])");
-    private static final Pattern DATE_AND_TIME = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d|today|yesterday)?[t ]*(?:(\\d{1,2}:[\\d:.,]+) ?(?:([ap]m)|(z|utc|[+-][\\d:]+))?)?");
+    private static final Pattern SPAN_PART = Pattern.compile(
+            "\\G\\s*(\\d{1,9}(?:\\.\\d+)?)\\s*(ms|s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?|w|weeks?)(?![a-z])");
+    private static final Pattern DATE_AND_TIME = Pattern.compile(
+            "(\\d{4}-\\d\\d-\\d\\d|today|yesterday)?[t ]*(?:(\\d{1,2}:[\\d:.,]+) ?(?:([ap]m)|(z|utc|[+-][\\d:]+))?)?");
     private static final DateTimeFormatter CLOCK = new DateTimeFormatterBuilder()
             .appendPattern("H:mm[:ss]")
             .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
@@ -47,7 +51,8 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
     public static final class SpanConverter implements CommandLine.ITypeConverter<Duration> {
         @Override
         public Duration convert(String text) {
-            return spanOf(text.strip().toLowerCase(Locale.ROOT)).orElseThrow(() -> refusal(text, "is no span of time, such as 12h or 7d."));
+            return spanOf(text.strip().toLowerCase(Locale.ROOT))
+                    .orElseThrow(() -> refusal(text, "is no span of time, such as 12h or 7d."));
         }
     }
 
@@ -59,7 +64,8 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
         } else if (exact.usePattern(POSITION).matches()) {
             return new TimeOption(null, Long.parseLong(exact.group(1), 16));
         }
-        Optional<Duration> ago = text.equals("now") ? Optional.of(Duration.ZERO) : spanOf(text.replaceAll("^-|\\s*ago$", ""));
+        Optional<Duration> ago =
+                text.equals("now") ? Optional.of(Duration.ZERO) : spanOf(text.replaceAll("^-|\\s*ago$", ""));
         try {
             Instant instant = ago.map(now.toInstant()::minus).orElseGet(() -> instantOf(text, now));
             if (instant.isAfter(now.toInstant())) {
@@ -81,15 +87,21 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
             case "yesterday" -> now.toLocalDate().minusDays(1);
             default -> LocalDate.parse(parts.group(1));
         };
-        LocalTime time = parts.group(2) == null ? LocalTime.MIDNIGHT : LocalTime.parse(parts.group(2).replace(',', '.'), CLOCK);
+        LocalTime time = parts.group(2) == null
+                ? LocalTime.MIDNIGHT
+                : LocalTime.parse(parts.group(2).replace(',', '.'), CLOCK);
         if (parts.group(3) != null) {
             int hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(time.getHour());
             time = time.withHour(hour % 12 + (parts.group(3).equals("pm") ? 12 : 0));
         }
-        ZoneId zone = parts.group(4) == null ? now.getZone() : ZoneId.of(parts.group(4).toUpperCase(Locale.ROOT));
+        ZoneId zone = parts.group(4) == null
+                ? now.getZone()
+                : ZoneId.of(parts.group(4).toUpperCase(Locale.ROOT));
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(date.atTime(time));
         if (offsets.size() != 1) {
-            throw refusal(text, "falls where the clocks of " + zone + " were changed. Add the offset from UTC, such as +01:00.");
+            throw refusal(
+                    text,
+                    "falls where the clocks of " + zone + " were changed. Add the offset from UTC, such as +01:00.");
         }
         return date.atTime(time).toInstant(offsets.get(0));
     }
@@ -105,7 +117,8 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
                 case 'd' -> ChronoUnit.DAYS;
                 default -> ChronoUnit.WEEKS;
             };
-            millis += Double.parseDouble(part.group(1)) * (double) unit.getDuration().toMillis();
+            millis += Double.parseDouble(part.group(1))
+                    * (double) unit.getDuration().toMillis();
         }
         return end > 0 && end == text.length() ? Optional.of(Duration.ofMillis(Math.round(millis))) : Optional.empty();
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,8 @@ class BackupFileTest {
     private void write(Block... blocks) throws IOException {
         Files.deleteIfExists(file);
         try (var out = new RecordWriter(file, BackupFile.MAGIC)) {
-            out.write(new Manifest(1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L))::write);
+            out.write(
+                    new Manifest(1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L))::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

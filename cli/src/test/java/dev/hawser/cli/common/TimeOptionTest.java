@@ -1,11 +1,13 @@
 package dev.hawser.cli.common;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Instant;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.ZonedDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class TimeOptionTest {
     private static final ZonedDateTime NOW = ZonedDateTime.parse("2027-01-08T15:00+01:00[Europe/Berlin]");
 

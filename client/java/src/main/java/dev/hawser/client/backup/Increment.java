@@ -2,10 +2,11 @@ package dev.hawser.client.backup;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.history.HistoryPosition;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.List;
+
 /**
  * What has happened to some shares in one stretch of the history. A continuous backup stores these.
  *
@@ -14,7 +15,13 @@ import dev.hawser.kernel.bytes.Slice;
  * @param listsAll whether all other shares are gone
  * @param gone the ids of shares that are no longer listed. The deletion of one that was never written leaves no record either
  */
-public record Increment(HistoryPosition through, long wholeAtMicros, List<ListedShare> shares, boolean listsAll, List<Integer> gone, Slice records) {
+public record Increment(
+        HistoryPosition through,
+        long wholeAtMicros,
+        List<ListedShare> shares,
+        boolean listsAll,
+        List<Integer> gone,
+        Slice records) {
     /** Returns the latest cluster time of which no commit comes after the position. */
     public static long wholeTimeAt(HistoryPosition position) {
         return position.id().birth() == Long.MAX_VALUE ? position.time() : position.time() - 1;
@@ -22,10 +29,20 @@ public record Increment(HistoryPosition through, long wholeAtMicros, List<Listed
 
     public void write(ByteWriter out) {
         through.write(out);
-        out.writeSigned(wholeAtMicros).writeList(shares, ListedShare::write).writeBoolean(listsAll).writeInts(gone).writeSlice(records);
+        out.writeSigned(wholeAtMicros)
+                .writeList(shares, ListedShare::write)
+                .writeBoolean(listsAll)
+                .writeInts(gone)
+                .writeSlice(records);
     }
 
     public static Increment read(ByteReader in) {
-        return new Increment(HistoryPosition.read(in), in.readSigned(), in.readList(ListedShare::read), in.readBoolean(), in.readList(ByteReader::readInt), in.readSlice());
+        return new Increment(
+                HistoryPosition.read(in),
+                in.readSigned(),
+                in.readList(ListedShare::read),
+                in.readBoolean(),
+                in.readList(ByteReader::readInt),
+                in.readSlice());
     }
 }

@@ -1,19 +1,20 @@
 package dev.hawser.client.backup;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
-import java.util.List;
 import dev.hawser.kernel.history.ListedShare;
-import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import dev.hawser.kernel.wire.ToProcess;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads one increment after another. Whenever it has caught up, it asks for the present. That tells of new shares, and makes idle groups
  * log their time, which they would otherwise do only once a second.

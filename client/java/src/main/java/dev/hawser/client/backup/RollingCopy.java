@@ -1,33 +1,34 @@
 package dev.hawser.client.backup;
 
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Share;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.client.view.View;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.wire.ToProcess;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.hawser.kernel.objects.Change;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.Deque;
-import java.util.concurrent.Executor;
 import java.util.HashSet;
-import dev.hawser.client.HawserClient;
-import dev.hawser.kernel.history.HistoryPosition;
-import java.time.Instant;
-import dev.hawser.kernel.keys.KeyRange;
 import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.NoSuchShareException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.hawser.client.copy.PageCursor;
 import java.util.Random;
 import java.util.Set;
-import dev.hawser.Share;
-import dev.hawser.client.raw.ShareCopy;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.client.view.View;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fills a spool with the shares of a pattern as of one moment, and holds only a few of them at a time. It copies those that it finds
  * listed, each at a time of its own, and then rolls all forward through the history.
@@ -98,7 +99,7 @@ public final class RollingCopy {
         round.addAll(left);
         if (left.isEmpty()) {
             moment = present;
-history = new IncrementReader(hawser.feeds(), pattern, HistoryPosition.after(historyAfter));
+            history = new IncrementReader(hawser.feeds(), pattern, HistoryPosition.after(historyAfter));
             momentMicros = hawser.feeds().loop().wallMicros();
         }
         return Optional.empty();
@@ -117,7 +118,11 @@ history = new IncrementReader(hawser.feeds(), pattern, HistoryPosition.after(his
                     }
                     // The others of the batch are left for the next round.
                     sharesAtOnce = Math.max(1, batch.size() / 2);
-                    return CompletableFuture.completedFuture(batch.size() > 1 ? Optional.empty() : Optional.of("the deletion of the share " + batch.get(0).name() + " has not finished"));
+                    return CompletableFuture.completedFuture(
+                            batch.size() > 1
+                                    ? Optional.empty()
+                                    : Optional.of("the deletion of the share "
+                                            + batch.get(0).name() + " has not finished"));
                 });
     }
 
@@ -138,7 +143,7 @@ history = new IncrementReader(hawser.feeds(), pattern, HistoryPosition.after(his
                     objects.accept(new Change.Put(cursor.key(), cursor.value()));
                 }
                 uncopied.remove(share.id());
-historyAfter = Math.min(historyAfter, view.time());
+                historyAfter = Math.min(historyAfter, view.time());
                 bytes += copy.pages().bytes();
             }
         }
@@ -152,7 +157,10 @@ historyAfter = Math.min(historyAfter, view.time());
         spool.add(increment, time);
         isDone = Increment.wholeTimeAt(increment.through()) >= time;
         if (isDone) {
-            spool.add(new Increment(HistoryPosition.after(time), 0, moment().shares(), true, List.of(), Slice.of(new byte[0])), time);
+            spool.add(
+                    new Increment(
+                            HistoryPosition.after(time), 0, moment().shares(), true, List.of(), Slice.of(new byte[0])),
+                    time);
         }
         return Optional.empty();
     }

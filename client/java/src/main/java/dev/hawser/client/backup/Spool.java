@@ -1,23 +1,24 @@
 package dev.hawser.client.backup;
 
-import java.util.ArrayList;
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.objects.Change;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import dev.hawser.client.copy.ContentsEditor;
-import java.util.HashSet;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryRecord;
-import java.util.List;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.objects.Change;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.hawser.client.copy.Pages;
-import java.util.function.Predicate;
 import java.util.Set;
-import dev.hawser.kernel.bytes.Slice;
-import java.util.function.Supplier;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
 /**
  * Shares that are being put together from copies and increments. It only sorts their changes by share, into scratch space. So it needs the
  * memory for one share, and only when that is read.
@@ -33,7 +34,7 @@ public final class Spool {
 
     private final Scratch scratch;
     private final int maxBufferedBytes;
-private final Predicate<String> isWanted;
+    private final Predicate<String> isWanted;
     private final Map<Integer, Spooled> byId = new TreeMap<>();
     private final Set<Integer> deleted = new HashSet<>();
     private long bufferedBytes;
@@ -74,17 +75,17 @@ private final Predicate<String> isWanted;
     }
 
     /** It ignores the shares whose names are not wanted. */
- public Spool(Scratch scratch, int maxBufferedBytes, Predicate<String> isWanted) {
-this.isWanted = isWanted;
+    public Spool(Scratch scratch, int maxBufferedBytes, Predicate<String> isWanted) {
+        this.isWanted = isWanted;
         this.scratch = scratch;
         this.maxBufferedBytes = maxBufferedBytes;
     }
 
     /** Begins a share with a copy that has the commits up to a time, and returns what takes the copy's objects. */
     public Consumer<Change> addCopy(ListedShare share, long time) {
-if (!isWanted.test(share.name())) {
-return change -> {};
-}
+        if (!isWanted.test(share.name())) {
+            return change -> {};
+        }
         var spooled = new Spooled(share, time);
         byId.put(share.id(), spooled);
         return spooled::add;
@@ -105,7 +106,9 @@ return change -> {};
         }
         if (Increment.wholeTimeAt(increment.through()) <= throughTime) {
             unknown.forEach((id, share) -> byId.put(id, new Spooled(share, 0)));
-            increment.gone().forEach(id -> byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share));
+            increment
+                    .gone()
+                    .forEach(id -> byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share));
             if (increment.listsAll()) {
                 keepOnly(increment.shares());
             }
@@ -138,7 +141,11 @@ return change -> {};
     /** Returns the shares by name. Of several with one name, at most one has been written, and otherwise the latest counts. */
     public List<ListedShare> shares() {
         Map<String, Spooled> byName = new TreeMap<>();
-        byId.values().forEach(next -> byName.merge(next.share.name(), next, (earlier, later) -> earlier.isUnwritten() || !later.isUnwritten() ? later : earlier));
+        byId.values()
+                .forEach(next -> byName.merge(
+                        next.share.name(),
+                        next,
+                        (earlier, later) -> earlier.isUnwritten() || !later.isUnwritten() ? later : earlier));
         return byName.values().stream().map(spooled -> spooled.share).toList();
     }
 

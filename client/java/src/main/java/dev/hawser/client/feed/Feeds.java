@@ -1,11 +1,11 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.kernel.history.HistoryPage;
-import dev.hawser.kernel.history.HistoryPosition;
-import dev.hawser.NotRetainedException;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
+import dev.hawser.NotRetainedException;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.ToGateway;
@@ -79,7 +79,9 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
 
     /** Reads the history without a consumer. It fails with {@link NotRetainedException} if that would skip commits. */
     public CompletableFuture<HistoryPage> page(String pattern, HistoryPosition after) {
-        return asker.ask(number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES), ToProcess.class)
+        return asker.ask(
+                        number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES),
+                        ToProcess.class)
                 .thenApply(reply -> {
                     if (reply instanceof ToProcess.NotRetained lost) {
                         throw new NotRetainedException(

@@ -1,12 +1,12 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.TransactionId;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.TxId;
@@ -113,7 +113,10 @@ final class RecordedCommit implements FeedCommit {
     private void forEachChange(BiConsumer<String, HistoryRecord.Changes> action) {
         for (Part part : parts) {
             for (HistoryRecord.Changes next = part.record.changes(); next.advance(); ) {
-                action.accept(ListedShare.of(next.share(), Objects.requireNonNull(part.names.get(next.share()))).name(), next);
+                action.accept(
+                        ListedShare.of(next.share(), Objects.requireNonNull(part.names.get(next.share())))
+                                .name(),
+                        next);
             }
         }
     }

@@ -1,16 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.kernel.values.Reference;
 import dev.hawser.client.raw.ShareIdentity;
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.values.Tag;
-import dev.hawser.kernel.values.Values;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
+import dev.hawser.kernel.values.Reference;
 
 /** Stores a reference as its target's share and key, and the share's generation unless that is 0. */
 record RefCodec(Class<?> target) implements Codec {

@@ -1,9 +1,9 @@
 package dev.hawser.kernel.history;
 
-import java.util.List;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -22,7 +22,9 @@ public record HistoryPage(HistoryPosition through, NavigableMap<Integer, String>
     }
 
     public List<ListedShare> shares() {
-        return names.entrySet().stream().map(named -> ListedShare.of(named.getKey(), named.getValue())).toList();
+        return names.entrySet().stream()
+                .map(named -> ListedShare.of(named.getKey(), named.getValue()))
+                .toList();
     }
 
     public void write(ByteWriter out) {

@@ -1,15 +1,16 @@
 package dev.hawser.kernel.values;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.keys.Key;
-import java.util.List;
 import dev.hawser.kernel.bytes.MalformedException;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** What a stored reference holds. */
 public record Reference(String share, long generation, Key key) {
     /** No client reads values that are nested more deeply. */
@@ -42,7 +43,8 @@ public record Reference(String share, long generation, Key key) {
             Tag tag = Tag.of(value);
             return switch (tag) {
                 case REF -> replacement.apply(decode(value)).encode();
-                case LIST, SET, MAP, RECORD -> depth < MAX_DEPTH ? replaceInParts(tag, value, replacement, depth) : null;
+                case LIST, SET, MAP, RECORD ->
+                    depth < MAX_DEPTH ? replaceInParts(tag, value, replacement, depth) : null;
                 default -> null;
             };
         } catch (MalformedException unreadable) {
@@ -50,7 +52,8 @@ public record Reference(String share, long generation, Key key) {
         }
     }
 
-    private static byte @Nullable [] replaceInParts(Tag tag, Slice value, UnaryOperator<Reference> replacement, int depth) {
+    private static byte @Nullable [] replaceInParts(
+            Tag tag, Slice value, UnaryOperator<Reference> replacement, int depth) {
         List<byte[]> parts = new ArrayList<>();
         boolean hasChanged = false;
         for (Slice part : Values.toParts(tag, value)) {

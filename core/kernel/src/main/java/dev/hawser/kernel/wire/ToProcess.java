@@ -1,6 +1,5 @@
 package dev.hawser.kernel.wire;
 
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -10,6 +9,7 @@ import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.objects.TxId;
@@ -535,7 +535,14 @@ public sealed interface ToProcess extends Message {
             case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
-            case 83 -> new Present(in.readInt(), in.readLong(), in.readVarint(), in.readVarint(), in.readVarint(), in.readList(ListedShare::read));
+            case 83 ->
+                new Present(
+                        in.readInt(),
+                        in.readLong(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readList(ListedShare::read));
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
             case 40 -> new Bookmarks(SignedBookmark.readList(in));

@@ -1,6 +1,5 @@
 package dev.hawser.kernel.wire;
 
-import dev.hawser.kernel.history.ListedShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
@@ -18,6 +17,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;

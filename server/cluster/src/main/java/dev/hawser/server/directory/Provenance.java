@@ -1,8 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.shares.IdRanges;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ListedShare;
 
 /**
  * A share as one version of the directory has it. Its id, name and generation never change.

@@ -1,34 +1,34 @@
 package dev.hawser.simulation.workload;
 
-import java.util.ArrayList;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.CollectionKey;
-import java.util.function.Consumer;
-import dev.hawser.simulation.world.Dice;
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
-import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.IncrementReader;
-import dev.hawser.kernel.keys.KeyRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.Map;
-import dev.hawser.kernel.runtime.Micros;
-import org.jspecify.annotations.Nullable;
-import dev.hawser.client.copy.PageCursor;
-import java.util.function.Predicate;
-import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.client.backup.RollingCopy;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.RecordedChange;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.client.backup.Spool;
-import java.util.TreeMap;
-import dev.hawser.kernel.values.Values;
+import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Violation;
-import dev.hawser.client.copy.Pages;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A continuous backup, whose process keeps dying once it has its base. Any moment that is restored from it must be what the feed adds up to
@@ -114,10 +114,16 @@ public final class BackupAudit {
     public void judge(List<FeedCommit> commits) {
         long lastTime = commits.isEmpty() ? 0 : commits.get(commits.size() - 1).time();
         follow();
-        cluster.await(() -> position != null && Increment.wholeTimeAt(position) >= lastTime, CATCH_UP_MICROS, () -> "the backup catches up");
+        cluster.await(
+                () -> position != null && Increment.wholeTimeAt(position) >= lastTime,
+                CATCH_UP_MICROS,
+                () -> "the backup catches up");
         stop();
         check(baseTime, commits);
-        List<Long> later = commits.stream().map(FeedCommit::time).filter(time -> time > baseTime).toList();
+        List<Long> later = commits.stream()
+                .map(FeedCommit::time)
+                .filter(time -> time > baseTime)
+                .toList();
         for (int i = 0; i < MOMENTS && !later.isEmpty(); i++) {
             check(i == 0 ? lastTime : dice.pick(later) - dice.between(0, 1), commits);
         }
@@ -133,7 +139,8 @@ public final class BackupAudit {
     }
 
     /** Fails unless the shares hold just what the commits up to the time have left, in those that count. */
-    static void requireSame(String what, Map<String, Pages> shares, List<FeedCommit> commits, long time, Predicate<String> counts) {
+    static void requireSame(
+            String what, Map<String, Pages> shares, List<FeedCommit> commits, long time, Predicate<String> counts) {
         Map<String, Map<String, String>> expected = new TreeMap<>();
         commits.stream().takeWhile(commit -> commit.time() <= time).forEach(commit -> {
             commit.changes().forEach(change -> apply(change, expected));
@@ -143,17 +150,23 @@ public final class BackupAudit {
         Map<String, Map<String, String>> held = new TreeMap<>();
         shares.forEach((share, pages) -> forEachObject(pages, put -> {
             CollectionKey collection = CollectionKey.owning(put.key());
-            var change = collection == null ? null : new RecordedChange(share, collection, put.key(), null, put.applyTo(null));
+            var change = collection == null
+                    ? null
+                    : new RecordedChange(share, collection, put.key(), null, put.applyTo(null));
             if (change != null && !change.saysNothing()) {
                 apply(change, held);
             }
         }));
-        Violation.require(held.equals(expected), () -> "at %d %s has %s, but the feed adds up to %s".formatted(time, what, held, expected));
+        Violation.require(
+                held.equals(expected),
+                () -> "at %d %s has %s, but the feed adds up to %s".formatted(time, what, held, expected));
     }
 
     private static void apply(FeedChange change, Map<String, Map<String, String>> shares) {
         shares.computeIfAbsent(change.share(), unused -> new TreeMap<>())
-                .compute(change.kind() + " " + change.collection() + "/" + change.key(), (unused, before) -> change.afterJson());
+                .compute(
+                        change.kind() + " " + change.collection() + "/" + change.key(),
+                        (unused, before) -> change.afterJson());
     }
 
     private static void forEachObject(Pages pages, Consumer<Change> action) {

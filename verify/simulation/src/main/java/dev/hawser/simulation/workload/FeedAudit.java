@@ -136,8 +136,7 @@ public final class FeedAudit {
         });
     }
 
-    static <T> void whenAnswered(
-            SimulatedClient run, CompletableFuture<T> answer, Runnable again, Consumer<T> next) {
+    static <T> void whenAnswered(SimulatedClient run, CompletableFuture<T> answer, Runnable again, Consumer<T> next) {
         run.when(answer, (value, failure) -> {
             if (value != null) {
                 next.accept(value);

@@ -234,7 +234,8 @@ final class Site {
     }
 
     List<String> list(int via) {
-        return this.<List<ShareEntry>>ask(answer -> server(via).catalog().list("", operator, answer)).stream().filter(share -> !share.deleting())
+        return this.<List<ShareEntry>>ask(answer -> server(via).catalog().list("", operator, answer)).stream()
+                .filter(share -> !share.deleting())
                 .map(ShareEntry::name)
                 .toList();
     }

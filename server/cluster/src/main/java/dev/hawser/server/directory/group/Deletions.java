@@ -281,7 +281,8 @@ public final class Deletions {
         paths.sendToLeader(
                 courier,
                 share.group(),
-                new ToGroup.Delete(share.id(), share.qualifiedName(), copy.shares().deleted()));
+                new ToGroup.Delete(
+                        share.id(), share.qualifiedName(), copy.shares().deleted()));
     }
 
     private void learn(Directory directory) {

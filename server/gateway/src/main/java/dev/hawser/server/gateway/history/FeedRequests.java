@@ -1,15 +1,15 @@
 package dev.hawser.server.gateway.history;
 
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.server.directory.NamePatterns;
-import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -198,7 +198,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                         ask.request(),
                         exchange.catalog.cluster(),
                         all.stream().mapToLong(ToHistory.Consumers::last).min().orElseThrow(),
-                        all.stream().mapToLong(ToHistory.Consumers::highest).max().orElseThrow(),
+                        all.stream()
+                                .mapToLong(ToHistory.Consumers::highest)
+                                .max()
+                                .orElseThrow(),
                         version,
                         shares.stream()
                                 .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))

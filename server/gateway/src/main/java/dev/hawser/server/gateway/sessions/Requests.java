@@ -299,7 +299,9 @@ final class Requests {
     private void list(ListShares list, int bytes) {
         if (admit(list.request(), bytes, null)) {
             services.catalog().list(list.prefix(), loop, answer(list.request(), bytes, shares -> {
-                List<String> readable = shares.stream().filter(share -> !share.deleting()).map(ShareEntry::name)
+                List<String> readable = shares.stream()
+                        .filter(share -> !share.deleting())
+                        .map(ShareEntry::name)
                         .filter(name -> caller.identity().may(Right.READ, name))
                         .toList();
                 caller.send(new ToProcess.ShareNames(list.request(), readable));

@@ -1,10 +1,10 @@
 package dev.hawser.server.store.history;
 
-import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -85,7 +85,8 @@ final class PageReader {
                     if (name == null) {
                         return new HistoryPage(reached, names, out.toSlice());
                     }
-                    boolean isWanted = NamePatterns.matches(pattern, ListedShare.of(next.share(), name).name());
+                    boolean isWanted = NamePatterns.matches(
+                            pattern, ListedShare.of(next.share(), name).name());
                     matches.put(next.share(), isWanted);
                     if (isWanted) {
                         names.put(next.share(), name);
