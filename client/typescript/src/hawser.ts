@@ -315,22 +315,12 @@ export class Hawser extends Handle {
    * A share that has been opened, also again after a close, comes with all its objects as added.
    */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
-    return this.#watch(watcher, false);
-  }
-
-  /** @internal Calls the listener whenever a query's result may have changed, which it also does when a share is closed. */
-  watchResults(listener: () => void): Unsubscribe {
-    return this.#watch(listener, true);
-  }
-
-  #watch(watcher: (snapshot: Snapshot, changes: Changes) => void, heedsClosings: boolean): Unsubscribe {
     let seen = this.snapshot();
     let lastSeen = new Map<string, ShareCopy>();
     const tell = (after: Snapshot) => {
       const changes = { before: seen, after, lastSeen, deletedShares: seen.sharesDeletedBy(after) };
       if (this.state === 'closed') return;
-      const hasClosed = heedsClosings && after.copies.size < seen.copies.size;
-      if (!after.hasChangedSince(seen) && !hasClosed && changes.deletedShares.length === 0) return;
+      if (!after.hasChangedSince(seen) && changes.deletedShares.length === 0) return;
       seen = after;
       lastSeen = new Map();
       for (const share of seen.unavailableShares) {
@@ -353,6 +343,11 @@ export class Hawser extends Handle {
       this.#engine.beforeDeletion.delete(keep);
       unsubscribe();
     };
+  }
+
+  /** @internal Calls the listener whenever a query's result may have changed, which it also does when a share is closed. */
+  watchResults(listener: () => void): Unsubscribe {
+    return this.#engine.viewListeners.add(() => this.state === 'closed' || listener());
   }
 
   /**

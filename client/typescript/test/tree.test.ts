@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { diff, put, remove, scan, type Tree } from '../src/kernel/tree.js';
+import { count, diff, put, remove, scan, type Tree } from '../src/kernel/tree.js';
 
 test('every version of a tree keeps agreeing with a plain map, and so does the difference of any two', () => {
   let seed = 1;
@@ -26,6 +26,7 @@ test('every version of a tree keeps agreeing with a plain map, and so does the d
         .slice(0, limit)
         .map((key) => `${key}=${after.model.get(key)}`),
     );
+    expect(count(after.tree, { from, to })).toBe(within(after.model.keys()).length);
     expect([...diff(before.tree, after.tree, { from, to })]).toEqual(
       within([...before.model.keys(), ...after.model.keys()]).filter(
         (key) => before.model.get(key) !== after.model.get(key),

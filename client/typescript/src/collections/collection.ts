@@ -5,7 +5,7 @@ import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { patched, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
-import { type Entry, scan } from '../kernel/tree.js';
+import { count, type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { Site } from '../transaction/edits.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
@@ -70,6 +70,12 @@ export abstract class SharedCollection extends Handle {
 
   protected stored(context: ReadContext, range = this.range, limit?: number, backwards?: boolean): Entry[] {
     return this.reader(context).scan(range, limit, backwards);
+  }
+
+  protected count(context: ReadContext, range = this.range): number {
+    const reader = this.reader(context);
+    reader.dependOn(range);
+    return count(reader.tree, range);
   }
 
   protected decode<V>({ key, object }: Entry): V {

@@ -95,7 +95,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   size(context: ReadContext): number {
-    return this.ids(context).length;
+    return this.count(context, withPrefix(this.prefix + ListPart.positions));
   }
 
   protected override get valueRange(): KeyRange {

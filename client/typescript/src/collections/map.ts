@@ -129,7 +129,7 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   size(context: ReadContext): number {
-    return this.stored(context).length;
+    return this.count(context);
   }
 
   ref(key: K): Ref<V> {

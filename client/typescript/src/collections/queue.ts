@@ -52,6 +52,6 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   size(context: ReadContext): number {
-    return this.stored(context).length;
+    return this.count(context);
   }
 }

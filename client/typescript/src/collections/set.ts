@@ -33,7 +33,7 @@ export class SharedSet<E> extends SharedCollection {
   }
 
   size(context: ReadContext): number {
-    return this.stored(context).length;
+    return this.count(context);
   }
 
   #encode(element: E): Key {

@@ -2,7 +2,7 @@ import { MalformedError } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
 import { encode } from '../wire/to-gateway.js';
 import { decodePacket, type Incoming, type ToProcess } from '../wire/to-process.js';
-import type { Socket } from './socket.js';
+import { describeFailure, type Socket } from './socket.js';
 
 const FULL_PACKET_BYTES = 256 << 10;
 /** Frames come every 20 ms, so watchers that take much longer than this cannot be told of each. */
@@ -51,7 +51,7 @@ export class Session {
     socket.binaryType = 'arraybuffer';
     socket.addEventListener('open', () => this.#isClosed || this.send(listener.hello()));
     socket.addEventListener('message', ({ data }) => this.#onPacket(new Uint8Array(data as ArrayBuffer)));
-    socket.addEventListener('error', () => this.#onEnd('it could not be reached'));
+    socket.addEventListener('error', (event) => this.#onEnd(describeFailure(event)));
     socket.addEventListener('close', () => this.#onEnd('it closed the connection'));
   }
 

@@ -2,7 +2,8 @@
 export interface Socket {
   binaryType: string;
   readonly bufferedAmount?: number;
-  addEventListener(type: 'open' | 'close' | 'error', listener: () => void): void;
+  addEventListener(type: 'open' | 'close', listener: () => void): void;
+  addEventListener(type: 'error', listener: (event: object) => void): void;
   addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
   send(packet: Uint8Array<ArrayBuffer>): void;
   close(): void;
@@ -22,6 +23,13 @@ export async function defaultOpener(): Promise<SocketOpener> {
   } catch (cause) {
     throw new Error("This runtime has no WebSocket. Run 'npm install ws', or use Node 22 or later.", { cause });
   }
+}
+
+/** Says why a socket has failed. Browsers keep that from pages, and Node's own WebSocket mostly does too. */
+export function describeFailure(event: { message?: string; error?: { cause?: { message?: string } } }): string {
+  const cause = event.error?.cause?.message || event.message;
+  const isVague = !cause || cause.includes('non-101');
+  return `it could not be reached (${isVague ? 'the platform hides why: check the address and its path, any proxy, and that the certificate is trusted' : cause})`;
 }
 
 /** Takes `host:port`, or a `ws:` or `wss:` address with or without a path. */

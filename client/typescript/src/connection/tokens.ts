@@ -8,6 +8,7 @@ export type TokenSource = string | (() => string | Promise<string>);
 
 const LEAST_GAP_MS = 500;
 const RETRY_MS = 2000;
+const USUAL_GAP_MS = 5000;
 const LONGEST_GAP_MS = 30_000;
 
 /** Keeps a fresh token at hand, so that a session never waits for the application. */
@@ -45,14 +46,14 @@ export class Tokens {
     if (asked < this.#answered) return;
     this.#answered = asked;
     this.#take(token);
-    this.#dueAtMs = performance.now() + Math.max(LEAST_GAP_MS, Math.min(remainingMs(token) / 3, LONGEST_GAP_MS));
+    this.#dueAtMs = performance.now() + Math.max(LEAST_GAP_MS, Math.min(gapMs(token), LONGEST_GAP_MS));
   }
 
   #take(token: string): void {
     if (token !== '' && !this.isOverTls) {
       throw new TypeError('A token is sent only over TLS. Start each address with wss://, or give no token.');
     }
-    this.current = requireWellFormed(token);
+    this.current = requireWellFormed(token.trim());
   }
 
   /** Brings the next fetch forward, as the cluster has rejected the token. */
@@ -66,10 +67,11 @@ export class Tokens {
   }
 }
 
-function remainingMs(jwt: string): number {
+/** It goes by the token's lifetime and not by this machine's clock, which may be wrong. A source that caches may give the next token only late. */
+function gapMs(jwt: string): number {
   try {
-    const { exp } = JSON.parse(atob(jwt.split('.')[1]!.replaceAll('-', '+').replaceAll('_', '/')));
-    return typeof exp === 'number' ? exp * 1000 - Date.now() : Infinity;
+    const { exp, iat } = JSON.parse(atob(jwt.split('.')[1]!.replaceAll('-', '+').replaceAll('_', '/')));
+    return typeof exp === 'number' && typeof iat === 'number' ? ((exp - iat) * 1000) / 10 : USUAL_GAP_MS;
   } catch {
     return Infinity;
   }

@@ -5,6 +5,9 @@ export class MalformedError extends Error {
   override name = 'MalformedError';
 }
 
+const SHORT_TEXT_BYTES = 48;
+const NAMES = new Array<string>(1024).fill('');
+
 /** Reads the primitives of docs/wire-format.md. */
 export class Reader {
   readonly #bytes: Uint8Array;
@@ -88,7 +91,37 @@ export class Reader {
   }
 
   string(): string {
-    return fromUtf8(this.bytes());
+    return this.text(this.varint());
+  }
+
+  /** Reads so many bytes of UTF-8. A short text takes less time by hand than a call of the platform's decoder does. */
+  text(length: number): string {
+    if (length > SHORT_TEXT_BYTES || length > this.#bytes.length - this.#at) return fromUtf8(this.raw(length));
+    const codes = new Array<number>(length);
+    for (let i = 0; i < length; i++) {
+      if ((codes[i] = this.#bytes[this.#at + i]!) >= 0x80) return fromUtf8(this.raw(length));
+    }
+    this.#at += length;
+    return String.fromCharCode.apply(null, codes);
+  }
+
+  /** Reads a string that comes again and again. An engine finds a property far sooner by a string that it has met before. */
+  name(): string {
+    const length = this.varint();
+    const [bytes, at] = [this.#bytes, this.#at];
+    const slot =
+      (length * 61 + bytes[at]! * 31 + bytes[at + (length >> 1)]! * 7 + bytes[at + length - 1]!) & (NAMES.length - 1);
+    const known = NAMES[slot]!;
+    let same = 0;
+    while (same < length && bytes[at + same]! < 0x80 && bytes[at + same] === known.charCodeAt(same)) same++;
+    if (same < length || known.length !== length) return (NAMES[slot] = this.text(length));
+    this.#at += length;
+    return known;
+  }
+
+  /** Returns the next byte, and leaves it to be read. */
+  peek(): number | undefined {
+    return this.#bytes[this.#at];
   }
 
   list<T>(readItem: (input: Reader) => T): T[] {

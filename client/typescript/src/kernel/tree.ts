@@ -12,6 +12,7 @@ interface Node extends Entry {
   readonly left: Tree;
   readonly right: Tree;
   readonly height: number;
+  readonly size: number;
 }
 
 export function get(tree: Tree, key: Key): Uint8Array | undefined {
@@ -64,6 +65,13 @@ export function scan(tree: Tree, range: KeyRange, limit = Infinity): Entry[] {
   return entries;
 }
 
+export const count = (tree: Tree, range: KeyRange): number => countBelow(tree, range.to) - countBelow(tree, range.from);
+
+function countBelow(tree: Tree, key: Key): number {
+  if (!tree) return 0;
+  return key <= tree.key ? countBelow(tree.left, key) : size(tree.left) + 1 + countBelow(tree.right, key);
+}
+
 /** Yields, in order, the keys of the range whose objects differ. It skips the subtrees that both trees share. */
 export function* diff(before: Tree, after: Tree, range: KeyRange): Generator<Key> {
   const [a, b] = [new Walk(before, range), new Walk(after, range)];
@@ -111,10 +119,18 @@ class Walk {
   }
 }
 
+const size = (tree: Tree): number => tree?.size ?? 0;
 const height = (tree: Tree): number => tree?.height ?? 0;
 
 function node(left: Tree, { key, object }: Entry, right: Tree): Node {
-  return { key, object, left, right, height: Math.max(height(left), height(right)) + 1 };
+  return {
+    key,
+    object,
+    left,
+    right,
+    height: Math.max(height(left), height(right)) + 1,
+    size: size(left) + size(right) + 1,
+  };
 }
 
 function balanced(left: Tree, entry: Entry, right: Tree): Node {

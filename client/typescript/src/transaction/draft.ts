@@ -71,13 +71,14 @@ export class TrackedReads implements ReadContext {
   }
 
   #isOutdatedBy(later: Snapshot): boolean {
-    if ([...this.unavailable].some((share) => !later.unavailableShares.includes(share))) return true;
-    if ([...this.#notOpen].some((share) => later.copies.has(share) || later.unavailableShares.includes(share)))
-      return true;
-    return [...this.writers].some(([share, writer]) => {
+    for (const share of this.unavailable) if (!later.unavailableShares.includes(share)) return true;
+    for (const share of this.#notOpen)
+      if (later.copies.has(share) || later.unavailableShares.includes(share)) return true;
+    for (const [share, writer] of this.writers) {
       const copy = later.copies.get(share);
-      return !copy || copy.id !== writer.base.id || writer.isOutdatedBy(copy);
-    });
+      if (!copy || copy.id !== writer.base.id || writer.isOutdatedBy(copy)) return true;
+    }
+    return false;
   }
 }
 

@@ -116,6 +116,8 @@ export class ShareWriter extends ShareReader {
     const hasDoubts = this.base.doubts.length + later.doubts.length > 0;
     const isDoubtChanged = (span: Span) => this.base.firstInDoubt(span) !== later.firstInDoubt(span);
     if (hasDoubts && [...this.#keysRead, ...this.#rangesRead].some(isDoubtChanged)) return true;
+    const changed = later.fewChangesSince(this.base);
+    if (changed) return changed.some((key) => this.hasRead(key));
     return (
       [...this.#keysRead].some((key) => !sameBytes(get(before, key), get(after, key))) ||
       this.#rangesRead.some((range) => !diff(before, after, range).next().done)

@@ -10,7 +10,7 @@ import {
   textOfKey,
   utf8,
 } from '../kernel/keys.js';
-import { Reader } from '../kernel/reader.js';
+import { MalformedError, Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { toSafeNumber } from './collection-keys.js';
 import { type Layout, layoutOfElement, layoutOfField, layoutOfKey, type ValueKind } from './shape.js';
@@ -47,6 +47,8 @@ export const hasParts = (value: Uint8Array): boolean =>
 
 /** Engines differ in the bits of their NaN, and guards compare bytes. */
 const CANONICAL_NAN = 0x7ff8000000000000n;
+/** A tag and seven bytes, which hold 49 bits. */
+const SAFE_INTEGER_BYTES = 8;
 const STORED_NULL: Key = '\0';
 const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 
@@ -133,6 +135,9 @@ export const encodeContent = (value: unknown): Uint8Array =>
   new Encoder(undefined, false).encode(value, topOf(), NO_FORMS);
 
 class Encoder {
+  /** The values that are being encoded, from the outermost. */
+  readonly #open: unknown[] = [];
+
   constructor(
     private readonly context: EncodingContext | undefined,
     private readonly keepsForms = true,
@@ -140,7 +145,14 @@ class Encoder {
 
   /** The forms are those of the nearest record. */
   encode(value: unknown, at: Position, forms: readonly StoredForm[]): Uint8Array {
+    if (this.#open.includes(value)) {
+      throw new TypeError(
+        `The value at '${textOfKey(at.path)}' contains itself, and a cycle cannot be stored. Point back with a key or a Ref.`,
+      );
+    }
+    this.#open.push(value);
     const encoded = this.#write(new Writer(), revived(value), at, forms).finish();
+    this.#open.pop();
     const [kind, declared] = [KINDS[encoded[0]!], at.layout?.kind];
     const isNumeric = typeof value === 'number' || typeof value === 'bigint';
     if (!kind || !declared || declared === 'any' || declared === kind) return encoded;
@@ -268,10 +280,24 @@ function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms:
     return layout?.kind === 'number' && typeof value === 'bigint' ? toSafeNumber(value) : value;
   }
   const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms);
-  if (tag === Tag.map)
-    return new Map(input.all(() => [decode(input.bytes(), layoutOfKey(layout), name, forms), next()]));
+  if (tag === Tag.map) {
+    const entries = input.all(() => [decode(input.bytes(), layoutOfKey(layout), name, forms), next()] as const);
+    return new Map(inOrder(entries, ([key]) => key));
+  }
   const elements = input.all(() => next());
-  return tag === Tag.set ? new Set(elements) : elements;
+  return tag === Tag.set ? new Set(inOrder(elements, (element) => element)) : elements;
+}
+
+/** Sorts by keys that are numbers or times. The order of their bytes would put 200 before 100. */
+function inOrder<T>(items: T[], keyOf: (item: T) => unknown): T[] {
+  const rank = (item: T): number | bigint => {
+    const key = keyOf(item);
+    if (key instanceof Instant || key instanceof Duration) return BigInt(key.seconds) * 10n ** 9n + BigInt(key.nanos);
+    if (key instanceof Decimal) return Number(key.text);
+    return typeof key === 'number' || typeof key === 'bigint' ? key : NaN;
+  };
+  if (items.some((item) => Number.isNaN(rank(item)))) return items;
+  return items.sort((a, b) => Number(rank(a) > rank(b)) - Number(rank(a) < rank(b)));
 }
 
 /** Reads a number that is stored as another kind of number, and throws if that would change it. */
@@ -285,15 +311,33 @@ function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, 
 
 function decodeRecord(input: Reader, layout: Layout | undefined): PlainRecord {
   const forms: StoredForm[] = [];
-  const entries = input.all(() => {
-    const name = input.key();
-    return [textOfKey(name), decode(input.bytes(), layoutOfField(layout, name), name, forms)] as const;
-  });
+  const record: PlainRecord = {};
+  while (input.hasMore) {
+    const name = input.name();
+    const value = decodeField(input, name, layout, forms);
+    if (name !== '__proto__') record[name] = value;
+    else Object.defineProperty(record, name, { value, enumerable: true, writable: true, configurable: true });
+  }
   // Vue wraps no frozen array, and a proxy may only report a property that is fixed as it is.
-  return Object.defineProperty(Object.fromEntries(entries), READ, {
+  return Object.defineProperty(record, READ, {
     value: forms.length > 0 ? Object.freeze(forms) : NO_FORMS,
     configurable: true,
   });
+}
+
+/** Most fields are strings and small integers. Those are read where they lie, as a view of their bytes would cost more than all else. */
+function decodeField(input: Reader, name: string, holder: Layout | undefined, forms: StoredForm[]): unknown {
+  const length = input.varint();
+  const layout = holder && layoutOfField(holder, keyOfText(name));
+  const tag = length > 0 ? input.peek() : undefined;
+  const isPlain = tag === Tag.string || (tag === Tag.integer && length <= SAFE_INTEGER_BYTES);
+  if (!isPlain || (layout && layout.kind !== KINDS[tag]))
+    return decode(input.raw(length), layout, keyOfText(name), forms);
+  const end = input.position + length;
+  if (input.byte() === Tag.string) return input.text(length - 1);
+  const zigzag = input.varint();
+  if (input.position !== end) throw new MalformedError('an integer has the wrong length');
+  return zigzag % 2 === 0 ? zigzag / 2 : -(zigzag + 1) / 2;
 }
 
 function decodeScalar(tag: number, input: Reader): unknown {

@@ -11,6 +11,8 @@ import { readSpan } from '../wire/attempt.js';
 import { readId, type TransactionId } from '../wire/id.js';
 import type { ShareIdentity } from './share-identity.js';
 
+const ALL_KEYS: KeyRange = { from: '', to: '\u0100' };
+const FEW_KEYS = 16;
 const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };
 
 /** Says that some keys cannot be read, because a commit that writes them has long been undecided. */
@@ -59,6 +61,9 @@ export abstract class ShareReader extends Handle {
 export class ShareCopy extends ShareReader {
   readonly doubts: readonly Doubt[];
   #doubtful: { keys: Set<Key>; ranges: KeyRange[] } | undefined;
+  /** Stands for this copy in a later one, which must not keep it alive. */
+  readonly #mark = {};
+  #lastChanges: { since: object; keys: Key[] | undefined } | undefined;
 
   constructor(
     readonly id: number,
@@ -117,6 +122,16 @@ export class ShareCopy extends ShareReader {
       .flatMap((span) => (typeof span === 'string' ? [span] : scan(this.tree, span).map(({ key }) => key)))
       .filter((key) => contains(range, key) && this.isInDoubt(key) !== (earlier?.isInDoubt(key) ?? false));
     return [...new Set([...written, ...doubted])].sort();
+  }
+
+  /** Returns the keys that differ from an earlier copy, unless they are many. All live queries ask this, so the answer is kept. */
+  fewChangesSince(earlier: ShareCopy): readonly Key[] | undefined {
+    if (this.#lastChanges?.since !== earlier.#mark) {
+      const keys: Key[] = [];
+      for (const key of diff(earlier.tree, this.tree, ALL_KEYS)) if (keys.push(key) > FEW_KEYS) break;
+      this.#lastChanges = { since: earlier.#mark, keys: keys.length > FEW_KEYS ? undefined : keys };
+    }
+    return this.#lastChanges.keys;
   }
 
   writesTo(): readonly Write[] {

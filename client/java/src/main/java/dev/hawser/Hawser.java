@@ -1,6 +1,6 @@
 package dev.hawser;
 
-import dev.hawser.client.collections.LiveQuery;
+import dev.hawser.net.ClientExecutors;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -280,7 +280,7 @@ public interface Hawser extends AutoCloseable {
 
     /** Does what {@link #watch(Executor, Watcher)} does, on a thread of the library's where the watcher may block. */
     default Subscription watch(Watcher watcher) {
-        return watch(DefaultExecutors.WATCHERS, watcher);
+        return watch(ClientExecutors.forBlocking(), watcher);
     }
 
     /**
@@ -290,15 +290,13 @@ public interface Hawser extends AutoCloseable {
      * those of other queries. To tell an outage from a result of null, catch {@link InDoubtException} and
      * {@link ShareUnavailableException} in the block.
      */
-    default <T extends @Nullable Object> Subscription liveQuery(
-            Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
-        return watch(executor, new LiveQuery<T>(query, listener));
-    }
+    <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener);
 
     /** Does what {@link #liveQuery(Executor, Function, Consumer)} does, on a thread where the listener may block. */
     default <T extends @Nullable Object> Subscription liveQuery(
             Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
-        return liveQuery(DefaultExecutors.WATCHERS, query, listener);
+        return liveQuery(ClientExecutors.forBlocking(), query, listener);
     }
 
     /** Returns the state of the connection now. */
@@ -309,7 +307,7 @@ public interface Hawser extends AutoCloseable {
 
     /** Does what {@link #watchState(Executor, Consumer)} does, on a thread where the listener may block. */
     default Subscription watchState(Consumer<ConnectionState> listener) {
-        return watchState(DefaultExecutors.WATCHERS, listener);
+        return watchState(ClientExecutors.forBlocking(), listener);
     }
 
     /**
@@ -323,7 +321,7 @@ public interface Hawser extends AutoCloseable {
 
     /**
      * Disconnects for good. Transactions in flight end as refused or unknown, and watchers of changes get no further call.
-     * Held snapshots stay readable.
+     * Held snapshots stay readable. The library's threads end with the last connection, and this waits a moment for them.
      */
     @Override
     void close();

@@ -3,6 +3,7 @@ package dev.hawser;
 import dev.hawser.client.ClientSettings;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.Connector;
+import dev.hawser.net.ClientExecutors;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,7 @@ public final class HawserBuilder {
     private boolean tls;
     private @Nullable Path trustedCertificates;
     private final List<OutcomeListener> outcomeListeners = new ArrayList<>();
-    private Executor executor = DefaultExecutors.WORK;
+    private Executor executor = ClientExecutors.forWork();
     private boolean learnsGateways = true;
     private boolean takesShortcuts = true;
     private boolean operator;
@@ -116,7 +117,7 @@ public final class HawserBuilder {
     /**
      * Sets where the bodies of asynchronous transactions run, where futures complete, and where busy shares' copies are
      * compacted, which takes a few milliseconds at a time. The default is a pool of the library's own, with a
-     * thread for each core. Give watchers that may block another executor than this one. {@code
+     * thread for each core and more in place of those that block. Do not share one of your own with watchers that may block. {@code
      * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief.
      */
     public HawserBuilder executor(Executor executor) {
@@ -152,6 +153,7 @@ public final class HawserBuilder {
                         tls,
                         trustedCertificates,
                         executor,
+                        ClientExecutors.forBlocking(),
                         learnsGateways,
                         takesShortcuts,
                         operator,

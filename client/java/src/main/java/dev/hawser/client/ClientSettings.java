@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param token gives the empty string if the application set none
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
  * @param executor runs the bodies of asynchronous transactions, and completes futures
+ * @param tokenExecutor asks for tokens, which must go on whatever holds the other up
  * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
  * @param takesShortcuts whether turns on hot keys are asked for at once, and through their leaders' servers
  * @param operator whether sessions are an operator's
@@ -26,6 +28,7 @@ public record ClientSettings(
         boolean tls,
         @Nullable Path trustedCertificates,
         Executor executor,
+        Executor tokenExecutor,
         boolean learnsGateways,
         boolean takesShortcuts,
         boolean operator,
@@ -39,7 +42,7 @@ public record ClientSettings(
         return Math.min(Micros.of(wait), LONGEST_WAIT_MICROS);
     }
 
-    ClientSettings withExecutor(Executor other) {
+    ClientSettings withExecutors(UnaryOperator<Executor> wrap) {
         return new ClientSettings(
                 addresses,
                 deadline,
@@ -47,7 +50,8 @@ public record ClientSettings(
                 token,
                 tls,
                 trustedCertificates,
-                other,
+                wrap.apply(executor),
+                wrap.apply(tokenExecutor),
                 learnsGateways,
                 takesShortcuts,
                 operator,

@@ -11,6 +11,7 @@ import dev.hawser.net.Tls;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -54,14 +55,28 @@ public final class Connector {
                     settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListeners);
             Consumer<Throwable> onDeath = client::onLoopDied;
             loop.addDeathListener(onDeath);
-            client.closed().thenRun(() -> {
+            CompletableFuture<Void> released = client.closed().thenRun(() -> {
                 loop.removeDeathListener(onDeath);
                 ClientLoops.release(loop);
             });
+            client.afterClose(() -> awaitThreads(released));
             return client;
         } catch (RuntimeException tokenSupplierFailed) {
             ClientLoops.release(loop);
             throw tokenSupplierFailed;
+        }
+    }
+
+    private static void awaitThreads(CompletableFuture<Void> released) {
+        try {
+            if (NettyLoop.current() == null) {
+                released.get(1, TimeUnit.SECONDS);
+                ClientLoops.awaitEndIfUnused();
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException heldUp) {
+            // The threads end without being waited for.
         }
     }
 

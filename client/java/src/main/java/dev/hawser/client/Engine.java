@@ -64,7 +64,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     Engine(ClientSettings given, Loop sharedLoop, Dialer sharedDialer, BooleanSupplier mayBlock) {
         loop = new GuardedLoop(sharedLoop, this::shutDown);
         Dialer dialer = loop.guard(sharedDialer);
-        ClientSettings settings = given.withExecutor(loop.guard(given.executor()));
+        ClientSettings settings = given.withExecutors(loop::guard);
         connection = new Connection(settings, loop, dialer, this);
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());

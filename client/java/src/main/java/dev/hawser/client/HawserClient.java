@@ -51,6 +51,7 @@ public final class HawserClient implements Hawser {
     private final long deadlineMicros;
     private final BooleanSupplier mayBlock;
     private final List<OutcomeListener> outcomeListeners;
+    private volatile Runnable afterClose = () -> {};
     private volatile boolean closing;
 
     HawserClient(
@@ -329,6 +330,12 @@ public final class HawserClient implements Hawser {
     }
 
     @Override
+    public <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
+        return engine.watchers.liveQuery(Objects.requireNonNull(executor), query, listener, engine.views::latest);
+    }
+
+    @Override
     public ConnectionState state() {
         return closing ? ConnectionState.CLOSED : engine.connection.state();
     }
@@ -354,6 +361,12 @@ public final class HawserClient implements Hawser {
         closing = true;
         engine.watchers.endChanges();
         engine.inbox.post(() -> engine.close(CLOSED));
+        afterClose.run();
+    }
+
+    /** Sets what the caller of {@link #close} does last. */
+    void afterClose(Runnable last) {
+        afterClose = last;
     }
 
     /** Keeps the stages that an application adds to a future off the loop. */

@@ -69,6 +69,7 @@ abstract class ClientStory {
                 false,
                 null,
                 task -> executor.execute(task),
+                task -> executor.execute(task),
                 learnsGateways,
                 true,
                 false,

@@ -79,6 +79,7 @@ class MintingAfterAPauseTest {
                 false,
                 null,
                 loop,
+                loop,
                 false,
                 false,
                 false,

@@ -1,7 +1,6 @@
 package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hawser.ChangeSet;
 import dev.hawser.Changes;
@@ -9,7 +8,6 @@ import dev.hawser.Commit;
 import dev.hawser.InDoubtException;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
-import dev.hawser.client.collections.LiveQuery;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
@@ -274,15 +272,66 @@ class WatchersTest extends ClientStory {
     @Test
     void aListenerThatTakesNoNullDoesNotHideWhatItsQueryThrew() {
         Deque<String> shown = new ArrayDeque<>();
-        var query = new LiveQuery<String>(snapshot -> read(snapshot, "yard", "slot"), shown::add);
         List<Throwable> failures = new ArrayList<>();
-        client.watch(
-                loop, (snapshot, changes) -> failures.add(catchThrowable(() -> query.onChanges(snapshot, changes))));
+        client.liveQuery(
+                loop,
+                snapshot -> {
+                    try {
+                        return read(snapshot, "yard", "slot");
+                    } catch (InDoubtException thrown) {
+                        failures.add(thrown);
+                        throw thrown;
+                    }
+                },
+                shown::add);
         loop.settle();
 
         gateway.send(entry(YARD, 101, foreign(1), doubt(foreign(1), "slot")), end(101));
 
-        assertThat(failures).last().isInstanceOf(InDoubtException.class);
+        assertThat(failures).hasSize(1);
+        assertThat(failures.get(0).getSuppressed()).singleElement().isInstanceOf(NullPointerException.class);
+    }
+
+    @Test
+    void aCommitWakesOnlyTheQueriesThatReadItsKeys() {
+        List<Runnable> tasks = new ArrayList<>();
+        List<String> shown = new ArrayList<>();
+        client.liveQuery(
+                task -> {
+                    tasks.add(task);
+                    loop.execute(task);
+                },
+                snapshot -> read(snapshot, "yard", "slot"),
+                shown::add);
+        loop.settle();
+        tasks.clear();
+
+        gateway.send(entry(YARD, 101, foreign(1), put("other", "full")), end(101));
+        assertThat(tasks).isEmpty();
+        gateway.send(entry(YARD, 102, foreign(2), put("slot", "taken")), end(102));
+        assertThat(shown).hasSize(2).endsWith("taken");
+    }
+
+    @Test
+    void aQueryMissesNoChangeToAKeyThatItIsReadingForTheFirstTime() {
+        Deque<Runnable> tasks = new ArrayDeque<>();
+        List<String> shown = new ArrayList<>();
+        client.liveQuery(
+                tasks::add,
+                snapshot -> {
+                    if (shown.isEmpty()) {
+                        gateway.send(entry(YARD, 101, foreign(1), put("slot", "taken")), end(101));
+                        gateway.send(entry(YARD, 102, foreign(2), put("other", "full")), end(102));
+                    }
+                    return read(snapshot, "yard", "slot");
+                },
+                shown::add);
+
+        for (loop.settle(); !tasks.isEmpty(); loop.settle()) {
+            tasks.remove().run();
+        }
+
+        assertThat(shown).hasSize(2).endsWith("taken");
     }
 
     private static String readOrDoubt(Snapshot snapshot, String key) {

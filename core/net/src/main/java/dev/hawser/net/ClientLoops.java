@@ -1,8 +1,12 @@
 package dev.hawser.net;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +18,8 @@ public final class ClientLoops {
     private static final Logger LOG = LoggerFactory.getLogger(ClientLoops.class);
     private static final int MAX_LOOPS = Math.max(1, Integer.getInteger("hawser.client.loops", defaultMaxLoops()));
     private static final Map<NettyLoop, Integer> USERS = new LinkedHashMap<>();
+    private static final List<Thread> ENDING = new ArrayList<>();
+    private static final long END_WAIT_NANOS = 500_000_000;
     private static int started;
 
     private ClientLoops() {}
@@ -26,14 +32,37 @@ public final class ClientLoops {
                 : Collections.min(USERS.entrySet(), Map.Entry.comparingByValue())
                         .getKey();
         USERS.merge(loop, 1, Integer::sum);
+        ClientExecutors.keepIdleThreads(true);
         return loop;
     }
 
     /** Gives a loop back, without blocking. Tasks already given to it still run. */
     public static synchronized void release(NettyLoop loop) {
         if (USERS.computeIfPresent(loop, (unused, users) -> users == 1 ? null : users - 1) == null) {
+            ENDING.removeIf(thread -> !thread.isAlive());
+            loop.thread().ifPresent(ENDING::add);
             loop.execute(loop::close);
         }
+        ClientExecutors.keepIdleThreads(!USERS.isEmpty());
+    }
+
+    /**
+     * Waits a moment for the library's threads to end, if no client is left. A container looks for them as soon as an application has
+     * stopped. It does not wait on one of those threads.
+     */
+    public static void awaitEndIfUnused() throws InterruptedException {
+        List<Thread> threads = threadsOfNobody();
+        long untilNanos = System.nanoTime() + END_WAIT_NANOS;
+        for (Thread thread : threads.contains(Thread.currentThread()) ? List.<Thread>of() : threads) {
+            TimeUnit.NANOSECONDS.timedJoin(thread, untilNanos - System.nanoTime());
+        }
+    }
+
+    private static synchronized List<Thread> threadsOfNobody() {
+        return USERS.isEmpty()
+                ? Stream.concat(ENDING.stream(), ClientExecutors.threads().stream())
+                        .toList()
+                : List.of();
     }
 
     private static int defaultMaxLoops() {

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -36,6 +37,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable runFlushes = this::runFlushes;
     private boolean flushesPosted;
+    private volatile @Nullable Thread thread;
     private volatile boolean closed;
     private volatile boolean died;
 
@@ -46,7 +48,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
      */
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
-        ThreadFactory threads = body -> new LoopThread(this, body, threadName);
+        ThreadFactory threads = body -> {
+            var made = new LoopThread(this, body, threadName);
+            thread = made;
+            return made;
+        };
         this.eventLoop =
                 Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFlushes) : plainLoop(threads);
     }
@@ -88,6 +94,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     public void removeDeathListener(Consumer<Throwable> listener) {
         deathListeners.remove(listener);
+    }
+
+    Optional<Thread> thread() {
+        return Optional.ofNullable(thread);
     }
 
     boolean hasDied() {
@@ -187,6 +197,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
             super(body, name);
             this.loop = loop;
             setDaemon(true);
+            // It may outlive the application that has started it.
+            setContextClassLoader(NettyLoop.class.getClassLoader());
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.MappingException;
+import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
 import dev.hawser.client.raw.ShareCopy;
@@ -51,7 +52,7 @@ final class KeyClass<K> {
             Map.entry(LocalTime.class, text(Object::toString, LocalTime::parse)),
             Map.entry(Instant.class, text(key -> dated(INSTANT.format((Instant) key)), Instant::parse)));
 
-    private static final ClassValue<KeyClass<?>> BY_CLASS = new ClassValue<>() {
+    private static final ByClass<KeyClass<?>> BY_CLASS = new ByClass<>() {
         @Override
         protected KeyClass<?> computeValue(Class<?> type) {
             return new KeyClass<>(type);

@@ -54,7 +54,7 @@ public final class Connection {
             failures.onState(state);
             listener.onState(state);
         });
-        tokens = new Tokens(settings.token(), settings.executor(), loop);
+        tokens = new Tokens(settings.token(), settings.tokenExecutor(), loop);
         redial = new Alarm(loop, this::dial);
     }
 

@@ -40,10 +40,9 @@ public final class Contents {
         return untouched || Arrays.equals(get(key), other.get(key));
     }
 
-    /** Returns false only if the range has no object. It is true also for some that were lately emptied, but never folds. */
+    /** Returns false only if the range has no object. It is true also for some that were lately emptied, so that it seldom has to fold. */
     public boolean mayHoldAny(KeyRange range) {
-        Object now = form;
-        return now instanceof Tail tail ? tail.mentionsAny(range, count) : ((Pages) now).firstIn(range) != null;
+        return (form instanceof Tail tail && tail.base().firstIn(range) != null) || pages().firstIn(range) != null;
     }
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */

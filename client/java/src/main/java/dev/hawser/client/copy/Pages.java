@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.Change;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class Pages {
     public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, 0);
 
+    /** Counting a range anew costs less than keeping its count, unless it has more pages than this. */
+    private static final int FEW_PAGES = 32;
+
     /** A key belongs to the page with the highest bound that is not above it. Only the first page may be empty. */
     final Tree<byte[]> byBound;
 
     private final int size;
     private final long bytes;
+
+    /** The large ranges that have been counted. Later versions take them over. Threads may race on this, which only repeats a count. */
+    private volatile List<Count> counts = List.of();
+
+    private record Count(KeyRange range, int objects) {}
 
     Pages(Tree<byte[]> byBound, int size, long bytes) {
         this.byBound = byBound;
@@ -34,6 +43,48 @@ public final class Pages {
     /** Returns the number of objects. */
     public int size() {
         return size;
+    }
+
+    /** Returns the number of objects in a range. */
+    public int count(KeyRange range) {
+        for (Count known : counts) {
+            if (known.range.equals(range)) {
+                return known.objects;
+            }
+        }
+        int objects = 0;
+        int pages = 0;
+        var walk = new PageWalk(byBound, range.from());
+        do {
+            objects += countIn(walk.page(), range);
+            pages++;
+        } while (walk.end().compareTo(range.to()) < 0 && walk.advance());
+        if (pages > FEW_PAGES) {
+            counts = Stream.concat(counts.stream(), Stream.of(new Count(range, objects)))
+                    .toList();
+        }
+        return objects;
+    }
+
+    private static int countIn(byte @Nullable [] page, KeyRange range) {
+        return page == null ? 0 : Page.countBelow(page, range.to()) - Page.countBelow(page, range.from());
+    }
+
+    private Count carriedTo(Pages later, Count known) {
+        int[] objects = {known.objects};
+        byBound.diff(
+                later.byBound,
+                new KeyRange(min(boundOf(known.range.from()), later.boundOf(known.range.from())), known.range.to()),
+                bound -> {
+                    objects[0] +=
+                            countIn(later.byBound.get(bound), known.range) - countIn(byBound.get(bound), known.range);
+                    return true;
+                });
+        return new Count(known.range, objects[0]);
+    }
+
+    private Key boundOf(Key key) {
+        return new PageWalk(byBound, key).bound();
     }
 
     public long bytes() {
@@ -86,7 +137,17 @@ public final class Pages {
     }
 
     Pages with(SortedChanges changes) {
-        return changes.count() == 0 ? this : new Fold(this, changes).run();
+        if (changes.count() == 0) {
+            return this;
+        }
+        Pages later = new Fold(this, changes).run();
+        if (!counts.isEmpty()) {
+            later.counts = counts.stream()
+                    .map(known -> carriedTo(later, known))
+                    .filter(known -> known.objects > FEW_PAGES)
+                    .toList();
+        }
+        return later;
     }
 
     /**
@@ -95,8 +156,7 @@ public final class Pages {
      */
     public void diff(Pages other, KeyRange range, Predicate<Key> visitor) {
         // Where a key's two pages are not the very same, the higher of their bounds differs between the trees.
-        Key firstBound =
-                max(new PageWalk(byBound, range.from()).bound(), new PageWalk(other.byBound, range.from()).bound());
+        Key firstBound = max(boundOf(range.from()), other.boundOf(range.from()));
         byBound.diff(other.byBound, new KeyRange(firstBound, range.to()), bound -> {
             Key end = min(new PageWalk(byBound, bound).end(), new PageWalk(other.byBound, bound).end());
             var stretch = new KeyRange(max(bound, range.from()), min(end, range.to()));

@@ -4,14 +4,12 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -161,22 +159,8 @@ final class Tail {
         return since < through && newest(key.hashCode(), through) > since;
     }
 
-    /** Tells whether a key of the range is in the pages, or in so many of the first changes. */
-    boolean mentionsAny(KeyRange range, int through) {
-        if (base.firstIn(range) != null) {
-            return true;
-        }
-        var change = new ChangeCursor();
-        byte[] from = range.from().bytes();
-        byte[] to = range.to().bytes();
-        for (int number = 1; number <= through; number++) {
-            moveTo(change, number);
-            if (Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), from, 0, from.length) >= 0
-                    && Arrays.compareUnsigned(changes, change.keyStart(), change.keyEnd(), to, 0, to.length) < 0) {
-                return true;
-            }
-        }
-        return false;
+    Pages base() {
+        return base;
     }
 
     /** Returns the objects as they were after so many changes. It goes on from the last fold, by any thread, if it can. */

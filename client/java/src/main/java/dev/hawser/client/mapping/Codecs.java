@@ -12,14 +12,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
 final class Codecs {
     private static final List<Class<?>> GENERIC_TYPES =
             List.of(List.class, Set.class, Map.class, Optional.class, Ref.class);
+
+    private static final List<Class<?>> SORTED_TYPES =
+            List.of(SortedSet.class, NavigableSet.class, SortedMap.class, NavigableMap.class);
 
     /** The records and sealed types met so far, so that one which holds its own type ends the recursion. */
     private final Map<Class<?>, FieldsCodec> records = new HashMap<>();
@@ -76,7 +83,20 @@ final class Codecs {
         if (known != null) {
             return known;
         }
-        if (type.isEnum()) {
+        Converter converter = Converter.of(type);
+        Codec converted = converter == null ? null : converter.scalarCodec();
+        if (converted != null) {
+            return converted;
+        }
+        Codec codec = buildWithParts(type, place);
+        if (converter == null) {
+            Converter.ruleOut(type);
+        }
+        return codec;
+    }
+
+    private Codec buildWithParts(Class<?> type, String place) {
+        if (type.isEnum() && Converter.of(type) == null) {
             return new EnumCodec(type);
         }
         Shape shape = Shape.of(type);
@@ -130,6 +150,14 @@ final class Codecs {
         if (raw == Map.class) {
             return new MapCodec(build(arguments[0], place), build(arguments[1], place));
         }
+        if (SORTED_TYPES.contains(raw)) {
+            if (!(arguments[0] instanceof Class<?> key && Comparable.class.isAssignableFrom(key))) {
+                throw unsupported(type, place, "Its keys must be Comparable.");
+            }
+            Codec keys = build(key, place);
+            return new SortedCodec(
+                    arguments.length == 1 ? new SetCodec(keys) : new MapCodec(keys, build(arguments[1], place)));
+        }
         if (raw == Optional.class) {
             return new OptionalCodec(build(arguments[0], place));
         }
@@ -148,7 +176,7 @@ final class Codecs {
             return "Use a List; the only supported array is byte[].";
         }
         if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
-            return "Declare it as List, Set or Map.";
+            return "Declare it as List, Set, Map, SortedSet or SortedMap.";
         }
         if (java.util.Date.class.isAssignableFrom(type)) {
             return "Use Instant, or another type of java.time.";
@@ -162,7 +190,7 @@ final class Codecs {
         if (type.isInterface()) {
             return "Use a record. For a choice of records, make the interface sealed.";
         }
-        return "Use a record, an enum or one of the types that the documentation of Share lists.";
+        return "Use a record, an enum or one of the types that the documentation of Share lists, or call Converters.register.";
     }
 
     private static MappingException unsupported(Type type, String place, String advice) {

@@ -2,7 +2,10 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the mappings of lists, sets and maps have in common. */
 interface ContainerCodec extends Codec {
@@ -15,6 +18,20 @@ interface ContainerCodec extends Codec {
     @Override
     default boolean hides(Slice stored) {
         return canHide() && anyLeaf(stored, Codec::hides);
+    }
+
+    /** Returns keys in their natural order, if they have one. That of their bytes would put 200 before 100. */
+    static Stream<@Nullable Object> inOrder(Set<@Nullable Object> keys) {
+        return keys.stream().allMatch(Comparable.class::isInstance)
+                        && keys.stream().map(ContainerCodec::kindOf).distinct().count() == 1
+                ? keys.stream().sorted()
+                : keys.stream();
+    }
+
+    private static Class<?> kindOf(@Nullable Object key) {
+        return key instanceof Enum<?> constant
+                ? constant.getDeclaringClass()
+                : Objects.requireNonNull(key).getClass();
     }
 
     /** Refuses to show several elements or keys as one, since the application would then drop or change those that it cannot see. */

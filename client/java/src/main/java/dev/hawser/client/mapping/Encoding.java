@@ -1,6 +1,10 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +16,9 @@ final class Encoding {
     private final boolean takesBuiltAsNew;
     private int builtRecords;
     private @Nullable BiConsumer<RecordCodec, Object> onBuilt;
+
+    /** The nested records that are being encoded, from the outermost. */
+    private @Nullable Deque<Object> open;
 
     private Encoding(@Nullable Originals run, boolean takesBuiltAsNew) {
         this.run = run;
@@ -35,6 +42,23 @@ final class Encoding {
 
     static Encoding toOverwrite(Originals run) {
         return new Encoding(run, true);
+    }
+
+    /** Notes that a nested record begins, and throws if it lies inside itself. */
+    @SuppressWarnings("ReferenceEquality") // Its equals would never end.
+    void enter(Object record) {
+        open = open == null ? new ArrayDeque<>() : open;
+        for (Object outer : open) {
+            if (outer == record) {
+                throw new MappingException("This " + record.getClass().getSimpleName()
+                        + " contains itself, and a cycle cannot be stored. Point back with a key or a Ref.");
+            }
+        }
+        open.addLast(record);
+    }
+
+    void leave() {
+        Objects.requireNonNull(open).removeLast();
     }
 
     boolean isStored() {

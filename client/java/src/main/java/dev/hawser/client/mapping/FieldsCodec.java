@@ -19,7 +19,13 @@ interface FieldsCodec extends Codec {
 
     @Override
     default byte[] encode(Object value, Encoding encoding) {
-        return recordFor(value).encodeFields(value, encoding, Tag.RECORD.with(Fields.NONE));
+        RecordCodec record = recordFor(value);
+        encoding.enter(value);
+        try {
+            return record.encodeFields(value, encoding, Tag.RECORD.with(Fields.NONE));
+        } finally {
+            encoding.leave();
+        }
     }
 
     @Override

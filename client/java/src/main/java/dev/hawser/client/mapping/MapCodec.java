@@ -42,6 +42,9 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
             ContainerCodec.requireNoneHiddenBehindAnother(
                     keys, IntStream.range(0, parts.size() / 2).mapToObj(entry -> parts.get(2 * entry)));
         }
+        if (entries.size() > 1) {
+            ContainerCodec.inOrder(entries.keySet()).toList().forEach(key -> entries.put(key, entries.remove(key)));
+        }
         return ReadOnly.map(entries);
     }
 

@@ -32,7 +32,7 @@ final class ReadRecords {
 
     private static final AtomicInteger HIDING_FAMILIES = new AtomicInteger();
 
-    private static final ClassValue<ReadRecords> BY_CLASS = new ClassValue<>() {
+    private static final ByClass<ReadRecords> BY_CLASS = new ByClass<>() {
         @Override
         protected ReadRecords computeValue(Class<?> type) {
             Class<?> family = RecordCodec.familyOf(type);

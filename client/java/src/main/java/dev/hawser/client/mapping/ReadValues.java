@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@code equals}, which tells equal arrays apart, and which a record may define by its id alone.
  */
 final class ReadValues {
-    private static final ClassValue<Optional<Shape>> SHAPES = new ClassValue<>() {
+    private static final ByClass<Optional<Shape>> SHAPES = new ByClass<>() {
         @Override
         protected Optional<Shape> computeValue(Class<?> type) {
             return Optional.ofNullable(Shape.of(type));

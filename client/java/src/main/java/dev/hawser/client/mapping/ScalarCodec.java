@@ -7,6 +7,7 @@ import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,7 +23,10 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.Currency;
 import java.util.HashMap;
+import java.util.IllformedLocaleException;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -58,7 +62,7 @@ record ScalarCodec(
     public Object decode(Slice value) {
         try {
             return decoder.apply(value);
-        } catch (DateTimeException | ArithmeticException e) {
+        } catch (DateTimeException | ArithmeticException | IllegalArgumentException | IllformedLocaleException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }
     }
@@ -136,7 +140,15 @@ record ScalarCodec(
                 .text(MonthDay.class, MonthDay::parse)
                 .text(Period.class, Period::parse)
                 .text(ZoneId.class, ZoneId::of)
-                .text(ZoneOffset.class, ZoneOffset::of);
+                .text(ZoneOffset.class, ZoneOffset::of)
+                .text(Currency.class, Currency::getInstance)
+                .text(URI.class, URI::create)
+                .add(
+                        Locale.class,
+                        locale -> Values.ofString(locale.toLanguageTag()),
+                        value -> new Locale.Builder()
+                                .setLanguageTag(Values.toString(value))
+                                .build());
         return table.codecs();
     }
 

@@ -34,7 +34,10 @@ record SetCodec(Codec element) implements ContainerCodec {
         if (items.size() < parts.size()) {
             ContainerCodec.requireNoneHiddenBehindAnother(element, parts.stream());
         }
-        return ReadOnly.set(items);
+        return ReadOnly.set(
+                items.size() > 1
+                        ? new LinkedHashSet<>(ContainerCodec.inOrder(items).toList())
+                        : items);
     }
 
     @Override

@@ -40,6 +40,18 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
             boolean hasDefault,
             boolean isIdentity,
             boolean isMutable) {
+        /** Returns it as a property of another class, which the handle converts, and which may be mutable. */
+        Property reachedBy(MethodHandle conversion) {
+            return new Property(
+                    name,
+                    type,
+                    MethodHandles.filterReturnValue(conversion, accessor),
+                    nullable,
+                    hasDefault,
+                    isIdentity,
+                    true);
+        }
+
         /** Returns the property's value in an instance. */
         public @Nullable Object in(Object instance) {
             try {
@@ -85,6 +97,10 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
     /** Returns the shape of a record, or of a Kotlin data class or object. Any other class has none. */
     public static @Nullable Shape of(Class<?> type) {
         try {
+            Converter converter = Converter.of(type);
+            if (converter != null) {
+                return converter.shape();
+            }
             if (isKotlin(type) && !type.isEnum() && (hasKotlinReflection() || !type.isRecord())) {
                 if (!hasKotlinReflection()) {
                     throw new MappingException("To share the Kotlin class " + type.getName()

@@ -24,7 +24,7 @@ final class Traces {
 
     private static final WeakIdentityMap<Traces> BY_VALUE = new WeakIdentityMap<>();
 
-    private static final ClassValue<Traces> BY_FAMILY = new ClassValue<>() {
+    private static final ByClass<Traces> BY_FAMILY = new ByClass<>() {
         @Override
         protected Traces computeValue(Class<?> family) {
             return new Traces();

@@ -74,6 +74,9 @@ final class UntouchedFields {
     }
 
     static boolean has(Class<?> type, Shape.Property property) {
+        if (Converter.of(type) != null) {
+            return false;
+        }
         // Kotlin stores each argument itself, and only a var can be assigned after that.
         return Shape.isKotlin(type) ? !property.isMutable() : BY_CLASS.get(type).contains(property.name());
     }

@@ -165,6 +165,10 @@ public final class ShareWriter implements ShareReader {
         return run;
     }
 
+    public List<Span> spansRead() {
+        return reads.spans();
+    }
+
     public boolean hasRead(Key key) {
         return reads.contains(key);
     }

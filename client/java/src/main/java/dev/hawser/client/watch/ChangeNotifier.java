@@ -2,7 +2,6 @@ package dev.hawser.client.watch;
 
 import dev.hawser.Changes;
 import dev.hawser.Watcher;
-import dev.hawser.client.collections.LiveQuery;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
@@ -87,10 +86,8 @@ final class ChangeNotifier extends Notifier {
             next.caughtUp = null;
         } else {
             changes = new LoggedChanges(before, next.trail, view);
-            // A live query may have asked whether a share is held, so to it a closing is a change.
             matters = next.trail.touchesAShareOf(view)
                     || !changes.deletedShares().isEmpty()
-                    || watcher instanceof LiveQuery
                     || !view.unavailableShares().equals(before.unavailableShares());
             next.trail = new Trail();
             next.newest = null;

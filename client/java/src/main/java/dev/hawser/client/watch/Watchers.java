@@ -1,6 +1,7 @@
 package dev.hawser.client.watch;
 
 import dev.hawser.ConnectionState;
+import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
 import dev.hawser.Watcher;
 import dev.hawser.client.threads.Inbox;
@@ -10,17 +11,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All of a client's subscriptions. They start on the loop, so that none misses or repeats what happens meanwhile. */
 public final class Watchers {
     private final Inbox inbox;
     private final List<ChangeNotifier> ofChanges = new ArrayList<>();
     private final List<StateNotifier> ofState = new ArrayList<>();
+    private final LiveQueries queries;
     private volatile boolean changesEnded;
 
     public Watchers(Inbox inbox) {
         this.inbox = inbox;
+        queries = new LiveQueries(inbox, () -> changesEnded);
     }
 
     /** Any thread may call it. */
@@ -31,6 +36,17 @@ public final class Watchers {
             notifier.start(latest.get());
         });
         return notifier;
+    }
+
+    /** Any thread may call it. */
+    public <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor,
+            Function<Snapshot, T> block,
+            Consumer<? super @Nullable T> listener,
+            Supplier<View> latest) {
+        var query = new LiveQuery<T>(queries, executor, block, listener);
+        inbox.post(() -> queries.start(query, latest.get()));
+        return query;
     }
 
     /** Any thread may call it. */
@@ -53,12 +69,14 @@ public final class Watchers {
     }
 
     public void onView(View view, Trail trail) {
+        queries.onView(view, trail);
         for (ChangeNotifier notifier : ofChanges) {
             notifier.offer(view, trail);
         }
     }
 
     public void onSharesDeleted(View view) {
+        queries.onView(view, new Trail());
         for (ChangeNotifier courier : ofChanges) {
             courier.offerDeletion(view);
         }
@@ -74,6 +92,7 @@ public final class Watchers {
     public void retryRejected() {
         ofChanges.forEach(Notifier::wake);
         ofState.forEach(Notifier::wake);
+        queries.retryRejected();
     }
 
     private void onClose(Notifier closed) {

@@ -92,6 +92,21 @@ class ContentsTest {
     }
 
     @Test
+    void aRangesCountIsCarriedThroughPagesThatAreCutAndJoined() {
+        List<KeyRange> ranges = List.of(KeyRange.ALL, randomRange(6_000), randomRange(6_000), randomRange(6_000));
+        for (int round = 0; round < 40; round++) {
+            for (int i = random.nextInt(4) == 0 ? 3 : 2_000; i > 0; i--) {
+                apply(randomChange(keyOf(random.nextInt(6_000)), round / 10 == 2 ? 97 : 15));
+            }
+            Pages pages = editor.freeze().pages();
+            for (KeyRange range : ranges) {
+                assertThat(pages.count(range))
+                        .isEqualTo(model.subMap(range.from(), range.to()).size());
+            }
+        }
+    }
+
+    @Test
     void aHotCounterIsRightInEveryVersion() {
         List<Contents> versions = new ArrayList<>();
         for (int i = 0; i < 1_000; i++) {

@@ -84,6 +84,7 @@ public final class Sockets {
             if (result.isSuccess()) {
                 connected.setSuccess(connecting.channel());
             } else {
+                BackgroundResolver.onFailure(address);
                 connected.setFailure(result.cause());
             }
         });

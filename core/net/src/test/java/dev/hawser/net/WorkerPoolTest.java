@@ -1,10 +1,16 @@
-package dev.hawser;
+package dev.hawser.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +35,27 @@ class WorkerPoolTest {
 
             assertThat(last.join()).isTrue();
         }
+    }
+
+    @Test
+    void tasksThatBlockOrSpinLeaveRoomForOthers() throws Exception {
+        var released = new CountDownLatch(1);
+        Pipe pipe = Pipe.open();
+        List<Callable<?>> holdUps = List.of(
+                () -> released.await(1, TimeUnit.DAYS), () -> pipe.source().read(ByteBuffer.allocate(1)), () -> {
+                    while (released.getCount() > 0) {
+                        Thread.onSpinWait();
+                    }
+                    return true;
+                });
+        for (int i = 0; i < 12; i++) {
+            pool.execute(new FutureTask<>(holdUps.get(i / 4)));
+        }
+
+        pool.execute(released::countDown);
+
+        assertThat(released.await(1, TimeUnit.DAYS)).isTrue();
+        pipe.sink().close();
     }
 
     @Test
