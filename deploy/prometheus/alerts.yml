@@ -1,10 +1,37 @@
-# Alerts for Hawser's servers. Each cluster is one job, whose name starts with "hawser".
+# Alerts for Hawser's servers. Each cluster is one job, whose name has "hawser" in it, in one namespace if it has any.
 # The limits on times suit servers with local SSDs in one site. Keep each expr on one line, where MonitoringTest reads it.
 groups:
   - name: hawser
     rules:
+      - alert: HawserClusterDown
+        expr: count by (namespace, job) (last_over_time(up{job=~".*hawser.*"}[1d])) unless count by (namespace, job) (up{job=~".*hawser.*"} == 1)
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No server of {{ $labels.job }} answers"
+          description: "Start them all. If the cluster is gone for good, this ends after a day."
+
+      - alert: HawserGroupsOutOfReach
+        expr: min by (namespace, job) (hawser_cluster_lost_groups{job=~".*hawser.*"}) > 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "No server of {{ $labels.job }} reaches all groups"
+          description: "Some shares are unavailable. hawser status says which servers to start."
+
+      - alert: HawserServersMissing
+        expr: count by (namespace, job) (hawser_cluster_servers{job=~".*hawser.*"}) < max by (namespace, job) (hawser_cluster_servers{job=~".*hawser.*"})
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Only {{ $value }} servers of {{ $labels.job }} report"
+          description: "hawser status names the others. Look for a pod that is pending."
+
       - alert: HawserServerDown
-        expr: up{job=~"hawser.*"} == 0
+        expr: up{job=~".*hawser.*"} == 0
         for: 1m
         labels:
           severity: warning
@@ -13,7 +40,7 @@ groups:
           description: "Start it, or replace it. Until then its groups survive one failure fewer."
 
       - alert: HawserServerNotReady
-        expr: hawser_ready{job=~"hawser.*"} == 0
+        expr: hawser_ready{job=~".*hawser.*"} == 0
         for: 5m
         labels:
           severity: warning
@@ -22,7 +49,7 @@ groups:
           description: "Run hawser status, and restart no other server meanwhile."
 
       - alert: HawserGroupHasNoLeader
-        expr: sum by (job, group) (hawser_group_leading{job=~"hawser.*"}) == 0
+        expr: sum by (namespace, job, group) (hawser_group_leading{job=~".*hawser.*"}) == 0
         for: 30s
         labels:
           severity: critical
@@ -31,7 +58,7 @@ groups:
           description: "Its shares are unavailable. hawser status says what it waits for."
 
       - alert: HawserReplicaFarBehind
-        expr: hawser_group_applied_index{job=~"hawser.*"} < on (job, group) group_left max by (job, group) (min_over_time(hawser_group_overdue_index{job=~"hawser.*"}[2m]))
+        expr: hawser_group_applied_index{job=~".*hawser.*"} < on (namespace, job, group) group_left max by (namespace, job, group) (min_over_time(hawser_group_overdue_index{job=~".*hawser.*"}[2m]))
         for: 3m
         labels:
           severity: warning
@@ -40,7 +67,7 @@ groups:
           description: "Unless the replica is being moved there, check the disk, network and load of that server."
 
       - alert: HawserReplicaDamaged
-        expr: hawser_group_incomplete{job=~"hawser.*"} == 1
+        expr: hawser_group_incomplete{job=~".*hawser.*"} == 1
         labels:
           severity: critical
         annotations:
@@ -48,7 +75,7 @@ groups:
           description: "Check that disk. If the group has no leader, see 'When most replicas are damaged' in the operations guide."
 
       - alert: HawserDiskFailed
-        expr: hawser_disk_failed{job=~"hawser.*"} == 1
+        expr: hawser_disk_failed{job=~".*hawser.*"} == 1
         labels:
           severity: critical
         annotations:
@@ -56,7 +83,7 @@ groups:
           description: "Its replicas have stopped. Make room or replace the disk, and restart the server."
 
       - alert: HawserDiskHangs
-        expr: hawser_disk_hangs{job=~"hawser.*"} == 1
+        expr: hawser_disk_hangs{job=~".*hawser.*"} == 1
         labels:
           severity: critical
         annotations:
@@ -64,7 +91,7 @@ groups:
           description: "Check the disk, and restart no other server meanwhile."
 
       - alert: HawserDiskFilling
-        expr: disk_free_bytes{job=~"hawser.*"} / disk_total_bytes{job=~"hawser.*"} < 0.15
+        expr: disk_free_bytes{job=~".*hawser.*"} / disk_total_bytes{job=~".*hawser.*"} < 0.15
         for: 5m
         labels:
           severity: warning
@@ -73,7 +100,7 @@ groups:
           description: "A full disk stops all replicas on that server."
 
       - alert: HawserHeapFilling
-        expr: hawser_heap_data_ratio{job=~"hawser.*"} >= 0.4
+        expr: hawser_heap_data_ratio{job=~".*hawser.*"} >= 0.4
         for: 1m
         labels:
           severity: warning
@@ -82,7 +109,7 @@ groups:
           description: "From 50%, writes that grow the data are refused. Delete some, raise 'memory', or add servers."
 
       - alert: HawserCommitsInDoubt
-        expr: max by (job, group) (hawser_group_in_doubt{job=~"hawser.*"}) > 0
+        expr: max by (namespace, job, group) (hawser_group_in_doubt{job=~".*hawser.*"}) > 0
         for: 2m
         labels:
           severity: critical
@@ -91,7 +118,7 @@ groups:
           description: "Their objects cannot be read. Bring back the group that hawser status says they wait for."
 
       - alert: HawserSlowFsync
-        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(hawser_log_fsync_seconds_bucket{job=~"hawser.*"}[5m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (namespace, job, instance, le) (rate(hawser_log_fsync_seconds_bucket{job=~".*hawser.*"}[5m]))) > 0.05
         for: 10m
         labels:
           severity: warning
@@ -100,7 +127,7 @@ groups:
           description: "Commits wait for it. See what else uses that disk."
 
       - alert: HawserSlowCommits
-        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(hawser_gateway_commit_seconds_bucket{job=~"hawser.*"}[5m]))) > 0.2
+        expr: histogram_quantile(0.99, sum by (namespace, job, instance, le) (rate(hawser_gateway_commit_seconds_bucket{job=~".*hawser.*"}[5m]))) > 0.2
         for: 10m
         labels:
           severity: warning
@@ -109,7 +136,7 @@ groups:
           description: "Compare the times of rounds and fsyncs, and look at the backlog of the loops."
 
       - alert: HawserCommitsRefused
-        expr: sum by (job) (rate(hawser_gateway_attempts_total{job=~"hawser.*", outcome="refused"}[5m])) / sum by (job) (rate(hawser_gateway_attempts_total{job=~"hawser.*"}[5m])) > 0.01
+        expr: sum by (namespace, job) (rate(hawser_gateway_attempts_total{job=~".*hawser.*", outcome="refused"}[5m])) / sum by (namespace, job) (rate(hawser_gateway_attempts_total{job=~".*hawser.*"}[5m])) > 0.01
         for: 10m
         labels:
           severity: warning
@@ -118,7 +145,7 @@ groups:
           description: "The cause is overload, a group without a leader, or missing rights."
 
       - alert: HawserFrequentElections
-        expr: max by (job, group) (changes(hawser_group_term{job=~"hawser.*"}[30m])) > 10
+        expr: max by (namespace, job, group) (changes(hawser_group_term{job=~".*hawser.*"}[30m])) > 10
         labels:
           severity: warning
         annotations:
@@ -126,7 +153,7 @@ groups:
           description: "Look for pauses of the servers, and for loss on the network between them."
 
       - alert: HawserSlowSubscriber
-        expr: hawser_gateway_slowest_lag_seconds{job=~"hawser.*"} > 10
+        expr: hawser_gateway_slowest_lag_seconds{job=~".*hawser.*"} > 10
         for: 5m
         labels:
           severity: warning
@@ -135,7 +162,7 @@ groups:
           description: "Only its own view suffers. hawser status names it."
 
       - alert: HawserConsumerFallsBehind
-        expr: min by (job, consumer) (hawser_consumer_retention_used_ratio{job=~"hawser.*"}) >= 0.5
+        expr: min by (namespace, job, consumer) (hawser_consumer_retention_used_ratio{job=~".*hawser.*"}) >= 0.5
         for: 1m
         labels:
           severity: warning
@@ -144,7 +171,7 @@ groups:
           description: "It misses commits once that is used up. Start it, raise history.size and history.seconds, or remove it."
 
       - alert: HawserHistoryShortened
-        expr: hawser_history_shortened{job=~"hawser.*"} == 1
+        expr: hawser_history_shortened{job=~".*hawser.*"} == 1
         labels:
           severity: warning
         annotations:
@@ -152,7 +179,7 @@ groups:
           description: "Its disk is nearly full or failing. Commits go on. hawser status says which."
 
       - alert: HawserManyRefusals
-        expr: rate(hawser_gateway_access_total{job=~"hawser.*", kind=~"refused_login|forbidden_request"}[5m]) > 1
+        expr: rate(hawser_gateway_access_total{job=~".*hawser.*", kind=~"refused_login|forbidden_request"}[5m]) > 1
         for: 10m
         labels:
           severity: warning
@@ -161,7 +188,7 @@ groups:
           description: "Its log has the identities and addresses."
 
       - alert: HawserCertificateExpires
-        expr: hawser_certificate_left_seconds{job=~"hawser.*"} < 30 * 86400
+        expr: hawser_certificate_left_seconds{job=~".*hawser.*"} < 30 * 86400
         labels:
           severity: warning
         annotations:

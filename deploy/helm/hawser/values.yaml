@@ -21,6 +21,7 @@ javaOptions: ""
 settings: {}
 
 storage:
+  # It cannot be changed later. To grow the volumes, edit their claims.
   size: 20Gi
   # The default is Kubernetes' default class. Choose an SSD, as every commit waits for an fsync.
   className: ""
@@ -42,6 +43,11 @@ nodeSelector: {}
 tolerations: []
 podAnnotations: {}
 priorityClassName: ""
+# With 0 the platform chooses the user, as OpenShift demands. It is never root.
+userId: 10001
+# More volumes for the servers, such as one with a trust store.
+extraVolumes: []
+extraVolumeMounts: []
 
 # Keeps the pods and their volumes, and runs no server in them. It is for a recovery: see docs/containers.md.
 stopped: false

@@ -95,6 +95,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   size(context: ReadContext): number {
+    if (this.reader(context).writesTo(this.prefix).length > 0) return this.ids(context).length;
     return this.count(context, withPrefix(this.prefix + ListPart.positions));
   }
 

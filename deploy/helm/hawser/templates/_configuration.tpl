@@ -1,8 +1,7 @@
-{{/* The configuration file that all servers share. files/start adds each one's id and address. */}}
+{{/* The configuration file that all servers share. files/start adds each one's id, address and heap. */}}
 {{- define "hawser.configuration" -}}
 listen = "0.0.0.0:7400"
 data = "/var/lib/hawser/data"
-memory = "{{ int .Values.heapMiB }}m"
 monitor.listen = "0.0.0.0:7490"
 {{- range $pod, $address := include "hawser.addresses" . | splitList "," }}
 seeds.{{ add1 $pod }} = {{ quote $address }}
@@ -28,7 +27,18 @@ security.token-audience = {{ quote .tokenAudience }}
 security.allow-unsecured-network = true
 {{- end }}
 {{- end }}
-{{- range $key, $value := .Values.settings }}
-{{ $key }} = {{ toJson $value }}
+{{- include "hawser.settings" (list "" .Values.settings) }}
+{{- end -}}
+
+{{/* Takes a prefix and settings, which may be nested, as 'helm --set' makes them. */}}
+{{- define "hawser.settings" -}}
+{{- $prefix := first . -}}
+{{- range $key, $value := last . }}
+{{- $name := ternary $key (toJson $key) (regexMatch "^[\\w.-]+$" $key) | print $prefix }}
+{{- if kindIs "map" $value }}
+{{- include "hawser.settings" (list (print $name ".") $value) }}
+{{- else }}
+{{ $name }} = {{ toJson $value }}
+{{- end }}
 {{- end }}
 {{- end -}}

@@ -1,4 +1,4 @@
-# Draining nodes takes one server at a time, and none while another is not ready.
+# Draining nodes takes one server at a time, and no ready one while another is not ready.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -6,5 +6,6 @@ metadata:
   labels: {{- include "hawser.labels" . | nindent 4 }}
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "hawser.selector" . | nindent 6 }}

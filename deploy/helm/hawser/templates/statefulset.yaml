@@ -29,25 +29,7 @@ spec:
       enableServiceLinks: false
       # A stopping server first moves its clients and hands over its leaderships, which takes up to 18 s.
       terminationGracePeriodSeconds: 30
-      securityContext:
-        runAsNonRoot: true
-        runAsUser: 10001
-        runAsGroup: 10001
-        fsGroup: 10001
-        fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
-      {{- with .Values.image.pullSecrets }}
-      imagePullSecrets: {{- toYaml . | nindent 8 }}
-      {{- end }}
-      {{- with .Values.priorityClassName }}
-      priorityClassName: {{ quote . }}
-      {{- end }}
-      {{- with .Values.nodeSelector }}
-      nodeSelector: {{- toYaml . | nindent 8 }}
-      {{- end }}
-      {{- with .Values.tolerations }}
-      tolerations: {{- toYaml . | nindent 8 }}
-      {{- end }}
+      {{- include "hawser.podPlace" . | nindent 6 }}
       {{- if .Values.oneServerPerNode }}
       affinity:
         podAntiAffinity:
@@ -64,8 +46,7 @@ spec:
             matchLabels: {{- include "hawser.selector" . | nindent 14 }}
       containers:
         - name: hawser
-          image: "{{ required "Set image.repository to where you have pushed the image." .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
-          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          {{- include "hawser.container" . | nindent 10 }}
           {{- if .Values.stopped }}
           command: [bash, -c, "trap exit TERM; sleep infinity & wait"]
           {{- else }}
@@ -76,12 +57,14 @@ spec:
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
             - {name: POD_DOMAIN, value: {{ include "hawser.domain" . | quote }}}
+            # It is here and not in the shared configuration, so that it changes together with the pod's limit.
+            - {name: POD_HEAP, value: {{ $heap }}m}
             {{- if .Values.stopped }}
             - {name: HAWSER_STOPPED, value: "true"}
             # No server needs the memory, and a recovery does.
             - {name: HAWSER_JAVA_OPTS, value: "-Xmx{{ $heap }}m"}
             {{- else }}
-            - {name: HAWSER_JAVA_OPTS, value: {{ quote .Values.javaOptions }}}
+            - {name: HAWSER_JAVA_OPTS, value: {{ printf "-XX:ActiveProcessorCount=%s %s" (include "hawser.cores" .) .Values.javaOptions | quote }}}
             {{- end }}
             # For commands that an operator runs inside a pod.
             - {name: HAWSER_CONNECT, value: "$(POD_NAME).$(POD_DOMAIN):7400"}
@@ -105,21 +88,20 @@ spec:
             failureThreshold: 6
           {{- end }}
           readinessProbe:
-            httpGet: {path: /ready, port: monitor}
+            httpGet: {path: /serving, port: monitor}
+            # Before 1.34, Kubernetes ignores minReadySeconds for pods that start in parallel.
+            initialDelaySeconds: 30
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2
           resources:
             requests: {cpu: {{ quote .Values.cpu }}, memory: {{ $memory }}}
             limits: {memory: {{ $memory }}}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/hawser}
             - {name: config, mountPath: /etc/hawser/config, readOnly: true}
             - {name: tmp, mountPath: /tmp}
+            {{- with .Values.extraVolumeMounts }}{{ toYaml . | nindent 12 }}{{ end }}
             {{- if .Values.security.enabled }}
             - {name: tls, mountPath: /etc/hawser/tls, readOnly: true}
             {{- end }}
@@ -128,6 +110,7 @@ spec:
           configMap: {name: {{ include "hawser.name" . }}, defaultMode: 365} # r-xr-xr-x
         - name: tmp
           emptyDir: {}
+        {{- with .Values.extraVolumes }}{{ toYaml . | nindent 8 }}{{ end }}
         {{- if .Values.security.enabled }}
         - name: tls
           secret:

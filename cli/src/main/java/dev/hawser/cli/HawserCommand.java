@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             SecurityCommand.class,
             RevokeCommand.class,
+            ReplaceStuckPodsCommand.class,
             StatusCommand.class,
             DrainCommand.class,
             RemoveCommand.class,

@@ -1,5 +1,7 @@
 package dev.hawser.deploy;
 
+import java.util.Objects;
+import io.fabric8.kubernetes.api.model.EnvVar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,7 +74,7 @@ class ChartTest {
         assertThat(servers.getPodManagementPolicy()).isEqualTo("Parallel");
         assertThat(first(resources, Service.class).getSpec().getPublishNotReadyAddresses())
                 .isTrue();
-        assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/ready");
+        assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/serving");
         assertThat(container.getLivenessProbe().getHttpGet().getPath()).isEqualTo("/health");
         var budget = first(resources, PodDisruptionBudget.class).getSpec();
         assertThat(budget.getMaxUnavailable().getIntVal()).isEqualTo(1);
@@ -91,6 +93,25 @@ class ChartTest {
         assertThat(container.getStartupProbe()).isNull();
         assertThat(container.getLivenessProbe()).isNull();
         assertThat(container.getReadinessProbe()).isNotNull();
+    }
+
+    @Test
+    void nestedSettingsAreTakenAndWrongValuesRefused() throws IOException {
+        String nested = "settings: {threads: {store: 3}, security: {roles: {Port Operators: ['admin:*'], a.b: ['read:*']}}}";
+        ServerConfig config = load(first(render(secured() + nested), ConfigMap.class));
+
+        assertThat(config.storeThreads()).isEqualTo(3);
+        assertThat(Objects.requireNonNull(config.security()).roles().grants()).containsOnlyKeys("Port Operators", "a.b");
+        assertThatThrownBy(() -> render(secured() + "heapMiB: 4g")).hasMessageContaining("heapMiB");
+    }
+
+    @Test
+    void theHeapAndTheCoresChangeWithThePodAndNotBeforeIt() throws IOException {
+        List<Object> larger = render(secured() + "heapMiB: 8192\ncpu: 2500m");
+        var pod = first(larger, StatefulSet.class).getSpec().getTemplate().getSpec();
+
+        assertThat(first(larger, ConfigMap.class)).isEqualTo(first(render(secured()), ConfigMap.class));
+        assertThat(pod.getContainers().get(0).getEnv()).extracting(EnvVar::getValue).contains("8192m", "-XX:ActiveProcessorCount=3 ");
     }
 
     @Test
@@ -122,9 +143,13 @@ class ChartTest {
                 tolerations: [{key: dedicated, operator: Exists}]
                 podAnnotations: {team: port}
                 priorityClassName: high
+                userId: 0
+                extraVolumes: [{name: trust, secret: {secretName: trust}}]
+                extraVolumeMounts: [{name: trust, mountPath: /trust}]
                 """);
 
         var pod = first(resources, StatefulSet.class).getSpec().getTemplate().getSpec();
+        assertThat(pod.getSecurityContext().getRunAsUser()).isNull();
         assertThat(pod.getTolerations()).hasSize(1);
         assertThat(pod.getContainers().get(0).getResources().getLimits().get("memory"))
                 .hasToString("20480Mi");
@@ -158,7 +183,8 @@ class ChartTest {
                 case "ConfigMap" -> ConfigMap.class;
                 case "Service" -> Service.class;
                 case "StatefulSet" -> StatefulSet.class;
-                default -> PodDisruptionBudget.class;
+                case "PodDisruptionBudget" -> PodDisruptionBudget.class;
+ default -> JsonNode.class;
             };
             resources.add(STRICT_YAML.treeToValue(document, type));
         }

@@ -297,6 +297,16 @@ public final class Server {
         return ready && !shutdown.hasBegun();
     }
 
+    /** Tells whether clients should be sent here: it is ready, or serves what it can while some group is lost. Any thread may ask. */
+    public boolean isServing() {
+        return isReady() || (gateway != null && gateway.isReady() && lostGroups() > 0);
+    }
+
+    /** Returns how many data groups seem from here to have no leader. Any thread may ask. */
+    public long lostGroups() {
+        return catalog.dataGroups().stream().filter(group -> paths.group(group).seemsLost()).count();
+    }
+
     /** Returns why the server is not ready, if that is for want of other stores, or else the empty string. Any thread may ask. */
     public String timeProblem() {
         return timeProblem;

@@ -1,5 +1,7 @@
 package dev.hawser.testkit.guide;
 
+import dev.hawser.Converters;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
@@ -49,6 +51,15 @@ class ObjectsTest {
         Call call = new Call("Ada", Instant.EPOCH, List.of("north"), Optional.of(BigDecimal.TEN));
         hawser.run(tx -> calls.put(tx, "1", call));
         assertThat(calls.get(hawser.snapshot(), "1")).isEqualTo(call);
+    }
+
+    @Test
+    void aConvertedClassComesBack() throws Exception {
+        Converters.register(Pattern.class, String.class, Pattern::pattern, Pattern::compile);
+
+        SharedMap<String, Pattern> rules = share.map("rules", Pattern.class);
+        hawser.run(tx -> rules.put(tx, "ours", Pattern.compile("MSK.*")));
+        assertThat("MSKU1").matches(rules.require(hawser.snapshot(), "ours"));
     }
 
     sealed interface Job {

@@ -1,5 +1,6 @@
 package dev.hawser.server.host;
 
+import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.checkpoint.CheckpointFolder;
@@ -103,6 +104,7 @@ public final class HostedServer {
             var metrics =
                     new ServerMetrics(server, meters, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
+ BooleanSupplier hasExpired = () -> tls != null && tls.hasExpired();
             if (tls != null) {
                 metrics.showCertificate(tls::expiry);
             }
@@ -112,7 +114,8 @@ public final class HostedServer {
                             config.monitor(),
                             metrics::scrape,
                             world::isResponsive,
-                            () -> server.isReady() && (tls == null || !tls.hasExpired()),
+                            () -> server.isReady() && !hasExpired.getAsBoolean(),
+() -> server.isServing() && !hasExpired.getAsBoolean(),
                             () -> tls != null && tls.hasExpired() ? tls.problem() : server.timeProblem()));
         }
         return server;

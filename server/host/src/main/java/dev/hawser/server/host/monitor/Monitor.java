@@ -39,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves {@code /metrics}, {@code /health} and {@code /ready}, on a loop of its own so that it answers when the others
+ * Serves {@code /metrics}, {@code /health}, {@code /ready} and {@code /serving}, on a loop of its own so that it answers when the others
  * don't. No thread waits for a client, so a slow one holds up nobody else. A connection carries one request.
  */
 public final class Monitor implements AutoCloseable {
@@ -53,6 +53,7 @@ public final class Monitor implements AutoCloseable {
     private final SlowPage metrics;
     private final SlowPage health;
     private final BooleanSupplier ready;
+    private final BooleanSupplier serving;
     private final Supplier<String> whyNotReady;
 
     /** The oldest first. */
@@ -74,10 +75,12 @@ public final class Monitor implements AutoCloseable {
             Supplier<String> metrics,
             BooleanSupplier healthy,
             BooleanSupplier ready,
+ BooleanSupplier serving,
             Supplier<String> whyNotReady) {
         this.metrics = new SlowPage(() -> new Page(HttpResponseStatus.OK, metrics.get()));
         this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy", ""));
         this.ready = ready;
+ this.serving = serving;
         this.whyNotReady = whyNotReady;
         ChannelFactory<ServerChannel> listeners = Sockets::newListener;
         ChannelFuture bound = new ServerBootstrap()
@@ -126,9 +129,10 @@ public final class Monitor implements AutoCloseable {
             case "/health" -> health.get();
             case "/ready" ->
                 CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready", whyNotReady.get()));
+            case "/serving" -> CompletableFuture.completedFuture(Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
             default ->
                 CompletableFuture.completedFuture(
-                        new Page(HttpResponseStatus.NOT_FOUND, "try /health, /ready or /metrics\n"));
+                        new Page(HttpResponseStatus.NOT_FOUND, "try /health, /ready, /serving or /metrics\n"));
         };
     }
 
