@@ -25,6 +25,7 @@ import type { ShareCopy } from './view/share-copy.js';
 import type { ShareIdentity } from './view/share-identity.js';
 import { type Changes, copyBefore, type ReadContext, type Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
+import { LiveQueries } from './watch/live-queries.js';
 import { LiveQuery, type QueryResult } from './watch/live-query.js';
 import { parseId, type TransactionId } from './wire/id.js';
 
@@ -53,6 +54,8 @@ export interface ShareLocation {
 
 /** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
 export class Hawser extends Handle {
+  /** @internal */
+  readonly queries = new LiveQueries(() => this.snapshot());
   readonly #engine: Engine;
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
@@ -62,6 +65,7 @@ export class Hawser extends Handle {
     super();
     this.#engine = engine;
     this.#deadlineMs = deadlineMs;
+    engine.viewListeners.add(() => this.state === 'closed' || this.queries.tellListeners());
   }
 
   /**
@@ -345,11 +349,6 @@ export class Hawser extends Handle {
     };
   }
 
-  /** @internal Calls the listener whenever a query's result may have changed, which it also does when a share is closed. */
-  watchResults(listener: () => void): Unsubscribe {
-    return this.#engine.viewListeners.add(() => this.state === 'closed' || listener());
-  }
-
   /**
    * Gives the listener the query's result now, and again whenever something that the query read has changed. While the query has no
    * result, as when it meets a doubt or an unavailable share, the listener is given undefined. Stop showing the last result then,
@@ -378,7 +377,7 @@ export class Hawser extends Handle {
     const refresh = () => {
       let result;
       try {
-        result = live.resultIn(this.snapshot());
+        result = this.queries.resultOf(live);
       } catch (failure) {
         if (delivered && !('obstacle' in delivered)) deliver({ obstacle: failure });
         throw failure;
@@ -386,7 +385,7 @@ export class Hawser extends Handle {
       deliver(result);
     };
     refresh();
-    return this.watchResults(refresh);
+    return this.queries.add(live, refresh);
   }
 
   /** Calls the listener after each change of `state` from now on. */

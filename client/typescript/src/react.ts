@@ -118,8 +118,8 @@ export function useLiveQuery<T>(
   dependencies: DependencyList,
 ): T | undefined {
   const live = useMemo(() => new LiveQuery(query), [hawser, ...dependencies]);
-  const subscribe = useCallback((onChange: () => void) => hawser.watchResults(onChange), [hawser]);
-  const read = () => live.resultIn(hawser.snapshot()).value;
+  const subscribe = useCallback((onChange: () => void) => hawser.queries.add(live, onChange), [hawser, live]);
+  const read = () => hawser.queries.resultOf(live).value;
   return useSyncExternalStore(subscribe, read, read);
 }
 

@@ -62,12 +62,16 @@ export class TrackedReads implements ReadContext {
    * would keep an old copy of every share alive.
    */
   moveTo(later: Snapshot): boolean {
-    if (later.copies !== this.snapshot.copies) {
-      if (this.#isOutdatedBy(later)) return false;
-      for (const [share, writer] of this.writers) writer.moveTo(later.copyOf(share));
-    }
-    this.snapshot = later;
+    if (later.copies !== this.snapshot.copies && this.#isOutdatedBy(later)) return false;
+    this.rebase(later);
     return true;
+  }
+
+  /** Moves to any snapshot that has the same shares, and returns its reads. */
+  rebase(snapshot: Snapshot): ShareWriter[] {
+    for (const [share, writer] of this.writers) writer.moveTo(snapshot.copyOf(share));
+    this.snapshot = snapshot;
+    return [...this.writers.values()];
   }
 
   #isOutdatedBy(later: Snapshot): boolean {

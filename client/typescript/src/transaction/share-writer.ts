@@ -8,6 +8,8 @@ import { type ShareCopy, ShareReader } from '../view/share-copy.js';
 import type { Guard, Part } from '../wire/attempt.js';
 import type { OtherForms } from './other-forms.js';
 
+const FEW_KEYS = 64;
+
 /** A real append's key goes on with its commit's time, which is positive, so previews sort after them all. */
 const PREVIEWED_APPEND = '\x80';
 
@@ -42,6 +44,11 @@ export class ShareWriter extends ShareReader {
   /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
   peek(key: Key): Uint8Array | undefined {
     return get(this.tree, key);
+  }
+
+  /** Returns the keys that it has read, unless they are many, or it has read a range. */
+  fewKeysRead(): Key[] | undefined {
+    return this.#rangesRead.length === 0 && this.#keysRead.size <= FEW_KEYS ? [...this.#keysRead] : undefined;
   }
 
   hasRead(key: Key): boolean {

@@ -82,6 +82,10 @@ export class ShareCopy extends ShareReader {
     return this;
   }
 
+  emptied(): ShareCopy {
+    return new ShareCopy(this.id, this.identity, undefined);
+  }
+
   firstInDoubt(span: Span): Key | undefined {
     for (const doubt of this.doubts) {
       for (const doubtful of doubt.spans) {

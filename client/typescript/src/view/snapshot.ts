@@ -28,6 +28,7 @@ export class Snapshot extends Handle implements ReadContext {
   /** The names of the shares that are open, but that it does not hold, because their group is down or cannot be reached. */
   readonly unavailableShares: readonly string[];
   readonly #unavailable: readonly ShareIdentity[];
+  #emptied: Snapshot | undefined;
 
   /** @internal */
   constructor(
@@ -80,6 +81,16 @@ export class Snapshot extends Handle implements ReadContext {
     const copy = this.copies.get(share);
     if (copy) return copy;
     throw this.unavailableShares.includes(share) ? new ShareUnavailableError(share) : new ShareNotOpenError(share);
+  }
+
+  /** @internal Returns the same shares without their objects. */
+  emptied(): Snapshot {
+    this.#emptied ??= new Snapshot(
+      this.time,
+      new Map(Array.from(this.copies, ([name, copy]) => [name, copy.emptied()])),
+      this.freshAt,
+    );
+    return this.#emptied;
   }
 
   /** @internal */

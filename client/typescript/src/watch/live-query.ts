@@ -1,4 +1,5 @@
 import { TrackedReads } from '../transaction/draft.js';
+import type { ShareWriter } from '../transaction/share-writer.js';
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
 
 /** A query's value, or else what it threw on meeting a doubt or an unavailable share. Both pass by themselves. */
@@ -12,6 +13,20 @@ export class LiveQuery<T> {
   #last: { reads: TrackedReads; result: QueryResult<T> } | undefined;
 
   constructor(private readonly query: (context: ReadContext) => T) {}
+
+  get lastResult(): QueryResult<T> {
+    return this.#last!.result;
+  }
+
+  /** Returns what it has read if its result is true of the snapshot, and then keeps no copy alive until it wakes. */
+  sleepIn(snapshot: Snapshot): ShareWriter[] | undefined {
+    return this.#last?.reads.moveTo(snapshot) ? this.#last.reads.rebase(snapshot.emptied()) : undefined;
+  }
+
+  /** Takes a snapshot of which its result is true. */
+  wakeIn(snapshot: Snapshot): void {
+    this.#last!.reads.rebase(snapshot);
+  }
 
   /** Returns the very same result while it is valid. What the query throws for any other reason is thrown on. */
   resultIn(snapshot: Snapshot): QueryResult<T> {

@@ -1,6 +1,5 @@
 package dev.hawser.cli;
 
-import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -23,6 +22,7 @@ import dev.hawser.cli.data.WatchCommand;
 import dev.hawser.cli.recover.RecoverCommand;
 import dev.hawser.cli.setup.ClusterCommand;
 import dev.hawser.cli.setup.InitCommand;
+import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.cli.setup.SecurityCommand;
 import dev.hawser.cli.setup.ServerCommand;
 import dev.hawser.server.host.Logging;

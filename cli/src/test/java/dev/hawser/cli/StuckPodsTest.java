@@ -47,7 +47,8 @@ class StuckPodsTest {
         api.start();
         try {
             String address = "http://127.0.0.1:" + api.getAddress().getPort();
-            hawser("replace-stuck-pods", "port", "hawser", "--api", address, "--account", account).succeeded();
+            hawser("replace-stuck-pods", "port", "hawser", "--api", address, "--account", account)
+                    .succeeded();
         } finally {
             api.stop(0);
         }

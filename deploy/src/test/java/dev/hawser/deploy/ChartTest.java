@@ -1,7 +1,5 @@
 package dev.hawser.deploy;
 
-import java.util.Objects;
-import io.fabric8.kubernetes.api.model.EnvVar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +14,7 @@ import dev.hawser.launch.TrialSecurity;
 import dev.hawser.server.host.config.ServerConfig;
 import io.fabric8.kubernetes.api.model.ConfigMap;
 import io.fabric8.kubernetes.api.model.Container;
+import io.fabric8.kubernetes.api.model.EnvVar;
 import io.fabric8.kubernetes.api.model.Service;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
 import io.fabric8.kubernetes.api.model.policy.v1.PodDisruptionBudget;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,11 +97,13 @@ class ChartTest {
 
     @Test
     void nestedSettingsAreTakenAndWrongValuesRefused() throws IOException {
-        String nested = "settings: {threads: {store: 3}, security: {roles: {Port Operators: ['admin:*'], a.b: ['read:*']}}}";
+        String nested =
+                "settings: {threads: {store: 3}, security: {roles: {Port Operators: ['admin:*'], a.b: ['read:*']}}}";
         ServerConfig config = load(first(render(secured() + nested), ConfigMap.class));
 
         assertThat(config.storeThreads()).isEqualTo(3);
-        assertThat(Objects.requireNonNull(config.security()).roles().grants()).containsOnlyKeys("Port Operators", "a.b");
+        assertThat(Objects.requireNonNull(config.security()).roles().grants())
+                .containsOnlyKeys("Port Operators", "a.b");
         assertThatThrownBy(() -> render(secured() + "heapMiB: 4g")).hasMessageContaining("heapMiB");
     }
 
@@ -111,7 +113,9 @@ class ChartTest {
         var pod = first(larger, StatefulSet.class).getSpec().getTemplate().getSpec();
 
         assertThat(first(larger, ConfigMap.class)).isEqualTo(first(render(secured()), ConfigMap.class));
-        assertThat(pod.getContainers().get(0).getEnv()).extracting(EnvVar::getValue).contains("8192m", "-XX:ActiveProcessorCount=3 ");
+        assertThat(pod.getContainers().get(0).getEnv())
+                .extracting(EnvVar::getValue)
+                .contains("8192m", "-XX:ActiveProcessorCount=3 ");
     }
 
     @Test
@@ -184,7 +188,7 @@ class ChartTest {
                 case "Service" -> Service.class;
                 case "StatefulSet" -> StatefulSet.class;
                 case "PodDisruptionBudget" -> PodDisruptionBudget.class;
- default -> JsonNode.class;
+                default -> JsonNode.class;
             };
             resources.add(STRICT_YAML.treeToValue(document, type));
         }

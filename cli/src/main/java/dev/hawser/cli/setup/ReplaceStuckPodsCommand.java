@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "replace-stuck-pods",
         hidden = true,
-        header = "Delete a StatefulSet's pods that are both outdated and not ready. The Helm chart runs this after an upgrade.")
+        header =
+                "Delete a StatefulSet's pods that are both outdated and not ready. The Helm chart runs this after an upgrade.")
 public final class ReplaceStuckPodsCommand extends PrintingCommand {
     @Parameters(index = "0", paramLabel = "NAMESPACE", description = "The namespace.")
     private String namespace = "";
@@ -37,7 +38,8 @@ public final class ReplaceStuckPodsCommand extends PrintingCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         JsonNode set = ask("GET", "/apis/apps/v1/namespaces/" + namespace + "/statefulsets/" + name, "");
-        if (set.at("/status/observedGeneration").asLong(-1) < set.at("/metadata/generation").asLong()) {
+        if (set.at("/status/observedGeneration").asLong(-1)
+                < set.at("/metadata/generation").asLong()) {
             throw new IllegalStateException("Kubernetes has yet to take up the StatefulSet " + name + ".");
         }
         for (int number = 0; number < set.at("/spec/replicas").asInt(); number++) {
@@ -61,14 +63,17 @@ public final class ReplaceStuckPodsCommand extends PrintingCommand {
     private JsonNode ask(String method, String path, String body) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(api.resolve(path))
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .header("Authorization", "Bearer " + Files.readString(account.resolve("token")).strip())
+                .header(
+                        "Authorization",
+                        "Bearer " + Files.readString(account.resolve("token")).strip())
                 .header("Content-Type", "application/json")
                 .build();
         HttpResponse<String> reply = HttpClient.newBuilder()
                 .sslContext(Tls.trusting(account.resolve("ca.crt")))
                 .build()
                 .send(request, HttpResponse.BodyHandlers.ofString());
-        if (reply.statusCode() >= HttpURLConnection.HTTP_MULT_CHOICE && reply.statusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
+        if (reply.statusCode() >= HttpURLConnection.HTTP_MULT_CHOICE
+                && reply.statusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
             throw new IllegalStateException("Kubernetes refuses " + method + " " + path + ": " + reply.body());
         }
         return Json.read(reply.body(), JsonNode.class);

@@ -186,6 +186,12 @@ final class TracedHawser implements Hawser {
     }
 
     @Override
+    public <T extends @Nullable Object> Subscription liveQuery(
+            Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
+        return hawser.liveQuery(executor, query, listener);
+    }
+
+    @Override
     public Subscription watch(Executor executor, Watcher watcher) {
         return hawser.watch(executor, watcher);
     }

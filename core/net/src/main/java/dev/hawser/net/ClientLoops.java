@@ -22,6 +22,12 @@ public final class ClientLoops {
     private static final long END_WAIT_NANOS = 500_000_000;
     private static int started;
 
+    static {
+        // Netty would leave a listener with the JVM's flight recorder, which keeps a web application's class loader for
+        // ever.
+        System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+    }
+
     private ClientLoops() {}
 
     /** Returns the least used loop, which must be given back with {@link #release} and never closed. */

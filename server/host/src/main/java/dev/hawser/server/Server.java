@@ -304,7 +304,9 @@ public final class Server {
 
     /** Returns how many data groups seem from here to have no leader. Any thread may ask. */
     public long lostGroups() {
-        return catalog.dataGroups().stream().filter(group -> paths.group(group).seemsLost()).count();
+        return catalog.dataGroups().stream()
+                .filter(group -> paths.group(group).seemsLost())
+                .count();
     }
 
     /** Returns why the server is not ready, if that is for want of other stores, or else the empty string. Any thread may ask. */

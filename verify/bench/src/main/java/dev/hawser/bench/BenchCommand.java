@@ -1,6 +1,7 @@
 package dev.hawser.bench;
 
 import dev.hawser.Hawser;
+import dev.hawser.bench.api.ApiCommand;
 import dev.hawser.bench.check.Violations;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Plan;
@@ -39,7 +40,8 @@ import picocli.CommandLine.Spec;
         name = "bench",
         sortOptions = false,
         abbreviateSynopsis = true,
-        subcommands = {MergeCommand.class, FloorCommand.class, FollowCommand.class, JoinCommand.class},
+        subcommands = {ApiCommand.class, MergeCommand.class, FloorCommand.class, FollowCommand.class, JoinCommand.class
+        },
         description = {
             "Run a reference workload, check it, and report its speed.",
             "Without --connect it starts a local cluster, and removes it afterwards. It exits with 1 on any violation.",

@@ -41,7 +41,8 @@ record QueryReads(
     boolean differ(View before, View after) {
         if (readElsewhere) {
             return !listingOf(before).equals(listingOf(after))
-                    || after.shares().stream().anyMatch(share -> !after.reader(share).equals(before.find(share)));
+                    || after.shares().stream()
+                            .anyMatch(share -> !after.reader(share).equals(before.find(share)));
         }
         return (listing != null && !listing.equals(listingOf(after)))
                 || standings.entrySet().stream()

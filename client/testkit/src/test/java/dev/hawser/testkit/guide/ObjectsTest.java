@@ -1,9 +1,8 @@
 package dev.hawser.testkit.guide;
 
-import dev.hawser.Converters;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Converters;
 import dev.hawser.Hawser;
 import dev.hawser.Identity;
 import dev.hawser.Records;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.hawser.server.host;
 
-import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.checkpoint.CheckpointFolder;
@@ -29,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,7 @@ public final class HostedServer {
             var metrics =
                     new ServerMetrics(server, meters, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
- BooleanSupplier hasExpired = () -> tls != null && tls.hasExpired();
+            BooleanSupplier hasExpired = () -> tls != null && tls.hasExpired();
             if (tls != null) {
                 metrics.showCertificate(tls::expiry);
             }
@@ -115,7 +115,7 @@ public final class HostedServer {
                             metrics::scrape,
                             world::isResponsive,
                             () -> server.isReady() && !hasExpired.getAsBoolean(),
-() -> server.isServing() && !hasExpired.getAsBoolean(),
+                            () -> server.isServing() && !hasExpired.getAsBoolean(),
                             () -> tls != null && tls.hasExpired() ? tls.problem() : server.timeProblem()));
         }
         return server;

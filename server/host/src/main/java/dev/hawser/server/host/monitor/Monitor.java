@@ -75,12 +75,12 @@ public final class Monitor implements AutoCloseable {
             Supplier<String> metrics,
             BooleanSupplier healthy,
             BooleanSupplier ready,
- BooleanSupplier serving,
+            BooleanSupplier serving,
             Supplier<String> whyNotReady) {
         this.metrics = new SlowPage(() -> new Page(HttpResponseStatus.OK, metrics.get()));
         this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy", ""));
         this.ready = ready;
- this.serving = serving;
+        this.serving = serving;
         this.whyNotReady = whyNotReady;
         ChannelFactory<ServerChannel> listeners = Sockets::newListener;
         ChannelFuture bound = new ServerBootstrap()
@@ -129,7 +129,8 @@ public final class Monitor implements AutoCloseable {
             case "/health" -> health.get();
             case "/ready" ->
                 CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready", whyNotReady.get()));
-            case "/serving" -> CompletableFuture.completedFuture(Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
+            case "/serving" ->
+                CompletableFuture.completedFuture(Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
             default ->
                 CompletableFuture.completedFuture(
                         new Page(HttpResponseStatus.NOT_FOUND, "try /health, /ready, /serving or /metrics\n"));

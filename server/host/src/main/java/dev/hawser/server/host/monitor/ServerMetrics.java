@@ -45,7 +45,8 @@ public final class ServerMetrics implements AutoCloseable {
                         new DiskSpaceMetrics(data.toFile()))
                 .forEach(binder -> binder.bindTo(registry));
         Gauge.builder("hawser.ready", () -> server.isReady() ? 1 : 0).register(registry);
-        Gauge.builder("hawser.cluster.servers", () -> server.catalog().servers().size()).register(registry);
+        Gauge.builder("hawser.cluster.servers", () -> server.catalog().servers().size())
+                .register(registry);
         Gauge.builder("hawser.cluster.lost.groups", server::lostGroups).register(registry);
         Gauge.builder("hawser.connections", port::clients).register(registry);
         loops.forEach((name, loop) -> Gauge.builder("hawser.loop.backlog", loop::backlog)

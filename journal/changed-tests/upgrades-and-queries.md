@@ -1,0 +1,7 @@
+# Upgrades, live queries and the chart
+
+| Test | Change |
+|---|---|
+| `NettyMeshTest.mismatchedServersAreToldWhy`, `OtherReleaseTest` | They name ranges of versions, and demand the same refusal |
+| `WatchersTest.aListenerThatTakesNoNullDoesNotHideWhatItsQueryThrew` | A live query is no longer a watcher that a test can wrap. It demands that the listener's refusal is suppressed under the query's own failure |
+| `ChartTest.serversStartTogetherAndRestartOneAtATime` | The probe is `/serving`, which differs from `/ready` only while a data group is lost |
