@@ -119,11 +119,28 @@ public sealed interface ToLane extends Message {
     }
 
     /** The lease of a turn in one group has run out. */
-    record TurnOver(TxId id, int request) implements ToLane {
+    record TurnOver(TxId id, int request, int group) implements ToLane {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(8));
-            out.writeVarint(request);
+            out.writeVarint(request).writeVarint(group);
+        }
+    }
+
+    /** The leader has the request, which need not be repeated while {@link TurnsKept} names the same epoch. */
+    record TurnQueued(TxId id, int request, int group, long rank, long epoch) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(125));
+            out.writeVarint(request).writeVarint(group).writeVarint(rank).writeLong(epoch);
+        }
+    }
+
+    /** Answers {@code KeepTurns}. The epoch changes with the leader's term, and whenever the lane's turns have lapsed. */
+    record TurnsKept(int group, long epoch) implements ToLane {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(126).writeVarint(group).writeLong(epoch);
         }
     }
 
@@ -235,7 +252,9 @@ public sealed interface ToLane extends Message {
             case 60 -> new TurnIsNear(TxId.read(in));
             case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
-            case 8 -> new TurnOver(TxId.read(in), in.readInt());
+            case 8 -> new TurnOver(TxId.read(in), in.readInt(), in.readInt());
+            case 125 -> new TurnQueued(TxId.read(in), in.readInt(), in.readInt(), in.readVarint(), in.readLong());
+            case 126 -> new TurnsKept(in.readInt(), in.readLong());
             case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in));
             case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
             case 70 -> TimeKept.readFields(in);

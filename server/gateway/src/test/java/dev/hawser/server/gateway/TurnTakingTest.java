@@ -104,6 +104,31 @@ class TurnTakingTest {
     }
 
     @Test
+    void requestsThatTheLeaderHasAreKeptByOneMessageAndRepeatedOnlyInANewEpoch() {
+        for (int i = 0; i < 20; i++) {
+            ask(process, 0, yard);
+        }
+        for (QueueForTurn request : scene.first.take(QueueForTurn.class)) {
+            scene.first.tell(new ToLane.TurnQueued(request.id(), 1, scene.first.group, request.rank(), 7));
+        }
+        scene.first.tell(new ToLane.TurnsKept(scene.first.group, 7));
+        scene.runMillis(3_000);
+        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
+        assertThat(scene.first.take(ToGroup.KeepTurns.class)).hasSize(10);
+
+        scene.first.tell(new ToLane.TurnsKept(scene.first.group, 8));
+        scene.runMillis(300);
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(20);
+    }
+
+    @Test
+    void aLeaderThatGrantsATurnWhichHasEndedIsToldSo() {
+        TxId id = scene.newId(0);
+        ready(scene.first, id, 0);
+        assertThat(scene.first.take(LeaveTurn.class)).containsExactly(new LeaveTurn(id, 1));
+    }
+
+    @Test
     void anAttemptEndsTheTurnAtOnceOnlyWhereItDoesNotGo() {
         TxId id = ask(process, 0, yard, berth);
         Attempt attempt = scene.attempt(id, yard);
@@ -141,7 +166,7 @@ class TurnTakingTest {
         ready(scene.first, id, 0);
         assertThat(scene.first.take(QueueForTurn.class)).allMatch(request -> request.limitMicros() == LEASE_MICROS);
 
-        scene.first.tell(new ToLane.TurnOver(id, 1));
+        scene.first.tell(new ToLane.TurnOver(id, 1, scene.first.group));
 
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
         assertThat(scene.report().turns()).isZero();
@@ -212,7 +237,7 @@ class TurnTakingTest {
         patient.runMillis(20_000);
         assertThat(patient.first.take(LeaveTurn.class)).isEmpty();
 
-        patient.first.tell(new ToLane.TurnOver(id, 1));
+        patient.first.tell(new ToLane.TurnOver(id, 1, scene.first.group));
         patient.runMillis(9_500);
         assertThat(patient.report().sessions()).isOne();
         patient.runMillis(1_000);
@@ -269,7 +294,7 @@ class TurnTakingTest {
                 .extracting(QueueForTurn::limitMicros)
                 .containsExactly(Micros.ofMillis(500));
         scene.runMillis(500);
-        scene.first.tell(new ToLane.TurnOver(id, 1));
+        scene.first.tell(new ToLane.TurnOver(id, 1, scene.first.group));
         assertThat(scene.first.take(LeaveTurn.class)).hasSize(1);
 
         scene.first.take(QueueForTurn.class);

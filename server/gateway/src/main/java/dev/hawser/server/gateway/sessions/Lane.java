@@ -212,6 +212,10 @@ public final class Lane {
             services.turns().take(near);
         } else if (message instanceof ToLane.TurnPutOff putOff) {
             services.turns().take(putOff);
+        } else if (message instanceof ToLane.TurnQueued queued) {
+            services.turns().take(queued);
+        } else if (message instanceof ToLane.TurnsKept kept) {
+            services.turns().take(kept);
         } else if (message instanceof ToLane.TurnOver over) {
             services.turns().take(over);
         } else if (message instanceof ToLane.Judged judged) {

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.turns;
 
+import dev.hawser.server.peers.ToGroup;
+import java.util.function.Consumer;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -48,6 +50,7 @@ public final class Turns {
     private final Budget budget;
     private final SeniorReaders seniorReaders;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
+    private long keepsAtMicros = Long.MIN_VALUE;
 
     public Turns(
             GatewaySettings settings,
@@ -226,23 +229,32 @@ public final class Turns {
     }
 
     public void take(TurnReady ready) {
-        Turn turn = turns.get(ready.id());
-        if (turn != null && turn.request == ready.request()) {
-            turn.ready(ready.group(), ready.time());
-        }
+        onNews(ready.id(), ready.request(), ready.group(), turn -> turn.ready(ready.group(), ready.time()));
     }
 
     public void take(ToLane.TurnPutOff putOff) {
-        Turn turn = turns.get(putOff.id());
-        if (turn != null && turn.request == putOff.request()) {
-            turn.putOff(putOff.group());
-        }
+        onNews(putOff.id(), putOff.request(), putOff.group(), turn -> turn.putOff(putOff.group()));
     }
 
     public void take(ToLane.TurnOver over) {
-        Turn turn = turns.get(over.id());
-        if (turn != null && turn.request == over.request()) {
-            turn.over();
+        onNews(over.id(), over.request(), over.group(), Turn::over);
+    }
+
+    public void take(ToLane.TurnQueued queued) {
+        onNews(queued.id(), queued.request(), queued.group(), turn -> turn.queued(queued));
+    }
+
+    public void take(ToLane.TurnsKept kept) {
+        turns.values().forEach(turn -> turn.kept(kept));
+    }
+
+    /** A leader that speaks of a turn which has ended may have missed its end, and would keep it for as long as the lane has any. */
+    private void onNews(TxId id, int request, int group, Consumer<Turn> action) {
+        Turn turn = turns.get(id);
+        if (turn != null && turn.request == request && turn.queuesIn(group)) {
+            action.accept(turn);
+        } else {
+            routes.send(group, new ToGroup.LeaveTurn(id, request));
         }
     }
 
@@ -254,5 +266,12 @@ public final class Turns {
         long nowMicros = routes.loop().nowMicros();
         seniorReaders.forgetRested(nowMicros);
         List.copyOf(turns.values()).forEach(turn -> turn.tick(nowMicros));
+        if (nowMicros >= keepsAtMicros) {
+            keepsAtMicros = nowMicros + routes.silence().resendMicros();
+            turns.values().stream()
+                    .flatMap(turn -> turn.groupsToKeep().stream())
+                    .distinct()
+                    .forEach(group -> routes.send(group, new ToGroup.KeepTurns(routes.lane())));
+        }
     }
 }

@@ -20,25 +20,20 @@ final class Leases {
     /** A lease is what the process needs. For the way there and back, it is given so many usual turns on top. */
     private static final int USUAL_TURNS = 2;
 
-    private record Lease(long endsAtMicros, Ticket ticket) {}
-
-    private final Map<Seniority, Lease> byHolder = new HashMap<>();
-    private final TreeSet<Lease> running =
-            new TreeSet<>(Comparator.comparingLong(Lease::endsAtMicros).thenComparing(lease -> lease.ticket.seniority));
+    private final TreeSet<Ticket> running = new TreeSet<>(
+            Comparator.<Ticket>comparingLong(ticket -> ticket.leaseEndsAtMicros).thenComparing(ticket -> ticket.seniority));
     private double usualTurnMicros;
 
     void start(Ticket ticket) {
         if (ticket.isInOneGroup()) {
             long lengthMicros = Math.min(ticket.request.leaseMicros() + slackMicros(), ticket.request.limitMicros());
-            var lease = new Lease(ticket.grantedAtMicros + lengthMicros, ticket);
-            byHolder.put(ticket.seniority, lease);
-            running.add(lease);
+            ticket.leaseEndsAtMicros = ticket.grantedAtMicros + lengthMicros;
+            running.add(ticket);
         }
     }
 
     void end(Ticket ticket, long nowMicros) {
-        Lease lease = byHolder.remove(ticket.seniority);
-        if (lease != null && running.remove(lease) && nowMicros < lease.endsAtMicros) {
+        if (running.remove(ticket) && nowMicros < ticket.leaseEndsAtMicros) {
             // One slow holder says nothing of the way, and must not lengthen everybody's lease.
             long heldMicros = Math.min(nowMicros - ticket.grantedAtMicros, slackMicros() + AskTurn.SPARE_LEASE_MICROS);
             usualTurnMicros += SMOOTHING * (heldMicros - usualTurnMicros);
@@ -53,10 +48,7 @@ final class Leases {
     /** Returns a ticket whose lease has run out, each only once, or null. */
     @Nullable
     Ticket takeOverdue(long nowMicros) {
-        if (running.isEmpty() || running.first().endsAtMicros > nowMicros) {
-            return null;
-        }
-        return Objects.requireNonNull(running.pollFirst()).ticket;
+        return running.isEmpty() || running.first().leaseEndsAtMicros > nowMicros ? null : running.pollFirst();
     }
 
     boolean isEmpty() {

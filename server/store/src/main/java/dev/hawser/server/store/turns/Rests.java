@@ -149,7 +149,7 @@ final class Rests {
         }
         Claim first = wanted.iterator().next();
         var cause = new SlowHolder(
-                first.share(), first.span().from(), holder.request.label(), holder.lane.server(), heldMicros);
+                first.share(), first.span().from(), holder.request.label(), holder.lane.mailbox.server(), heldMicros);
         long quickLeaseMicros = quick.stream().mapToLong(Rests::leaseOf).min().orElseThrow();
         long endsAtMicros = nowMicros + settings.restFactor() * heldMicros;
         return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros, endsAtMicros);

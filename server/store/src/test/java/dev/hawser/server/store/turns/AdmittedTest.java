@@ -93,7 +93,7 @@ class AdmittedTest {
 
     private static Ticket ticketFor(Claim claim) {
         var request = new QueueForTurn(0, ID, 1, 1, QueueForTurn.Scope.ONE_GROUP, false, 1, 1, 1, "", List.of(claim));
-        return new Ticket(request, new Mailbox(1, Mailbox.Kind.LANE, 0), 0);
+        return new Ticket(request, new Lanes.Lane(new Mailbox(1, Mailbox.Kind.LANE, 0), 0), 0);
     }
 
     private Attempt randomAttempt() {

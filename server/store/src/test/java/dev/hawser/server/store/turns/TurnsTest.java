@@ -199,10 +199,33 @@ class TurnsTest {
         Attempt next = increment();
         queue(next);
 
-        turns.dropLapsed();
+        turns.tick();
         turns.grantReady();
 
         assertThat(granted).endsWith(next.id());
+    }
+
+    @Test
+    void aLaneKeepsAllItsTicketsAtOnceAndGetsANewEpochIfTheyLapse() {
+        var lane = new Mailbox(1, Mailbox.Kind.LANE, 0);
+        Attempt holder = increment();
+        Attempt waiter = increment();
+        queue(holder, Scope.SEVERAL_GROUPS, LEASE_MICROS, Long.MAX_VALUE);
+        queue(waiter);
+        long epoch = turns.keep(lane);
+
+        for (int i = 0; i < 10; i++) {
+            now += Micros.ofMillis(300);
+            turns.tick();
+            assertThat(turns.keep(lane)).isEqualTo(epoch);
+        }
+        assertThat(turns.requestOf(waiter.id())).isEqualTo(1);
+        assertThat(granted).as("a grant may be lost, and is repeated").hasSize(11).containsOnly(holder.id());
+
+        now += Micros.ofSeconds(2);
+        turns.tick();
+        assertThat(turns.requestOf(waiter.id())).isEqualTo(-1);
+        assertThat(turns.keep(lane)).isNotEqualTo(epoch);
     }
 
     @Test
