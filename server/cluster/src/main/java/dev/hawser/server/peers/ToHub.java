@@ -146,6 +146,14 @@ public sealed interface ToHub extends Message {
         }
     }
 
+    /** Answers an {@code AskCopy} for nothing. At the index the share is in the group, and none of its entries is later than the time. */
+    record TailStart(int group, long copy, long index, long era, long time) implements ToHub {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(125).writeVarint(group).writeLong(copy).writeVarint(index).writeLong(era).writeVarint(time);
+        }
+    }
+
     /** Answers {@code AskCopy} for a share that has been deleted. */
     record NoCopy(int group, int share) implements ToHub {
         @Override
@@ -187,6 +195,7 @@ public sealed interface ToHub extends Message {
             case 7 -> new FilterSet(in.readInt(), in.readLong());
             case 8 -> new Missed(in.readInt(), in.readLong(), in.readSlice());
             case 9 -> new Elsewhere(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+            case 125 -> new TailStart(in.readInt(), in.readLong(), in.readVarint(), in.readLong(), in.readVarint());
             case 20 -> new NoCopy(in.readInt(), in.readInt());
             case 21 -> new Crowded(in.readInt(), in.readBoolean());
             default -> throw new MalformedException("unknown kind of message to a hub: " + kind);

@@ -226,7 +226,11 @@ final class ScriptedLeader {
     }
 
     private void copy(ToGroup.AskCopy ask) {
-        if (ask.sinceArrival()) {
+        if (ask.extent() == ToGroup.AskCopy.Extent.NOTHING) {
+            toHub(new ToHub.TailStart(group, ask.copy(), index, copyEra, last));
+            return;
+        }
+        if (ask.extent() == ToGroup.AskCopy.Extent.SINCE_ARRIVAL) {
             toHub(new ToHub.Missed(group, ask.copy(), Slice.of(new byte[0])));
             return;
         }

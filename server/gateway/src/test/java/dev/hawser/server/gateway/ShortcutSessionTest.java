@@ -2,6 +2,7 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -101,6 +102,46 @@ class ShortcutSessionTest {
         scene.first.feeding = true;
         scene.runMillis(300);
         assertThat(unavailableByShortcut()).isEmpty();
+    }
+
+    @Test
+    void aShareThatOnlyShortcutsHaveIsNotCopiedUntilAProcessOpensIt() {
+        scene.first.commit(yard, Scene.add("k", 1));
+        ScriptedProcess lone = shortcutWithoutAMainSession();
+        long view = scene.first.commit(yard, Scene.add("k", 1));
+        lone.say(new ToGateway.Have(view));
+        TxId id = ask(lone);
+        long latest = scene.first.commit(yard, Scene.add("other", 1));
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, latest));
+
+        lone.takeOne(ToProcess.TurnGranted.class);
+        assertThat(lone.entryTimes).containsExactly(latest);
+        assertThat(scene.first.take(ToGroup.AskCopy.class))
+                .extracting(ToGroup.AskCopy::extent)
+                .containsExactly(ToGroup.AskCopy.Extent.NOTHING);
+        assertThat(scene.process(yard).counters(yard)).containsEntry("k", 2L).containsEntry("other", 1L);
+    }
+
+    @Test
+    void aShortcutWhoseViewIsOlderThanTheTailGetsNoFrameAndIsToldSo() {
+        ScriptedProcess lone = shortcutWithoutAMainSession();
+        TxId id = ask(lone);
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, scene.first.commit(yard, Scene.add("k", 1))));
+        scene.runMillis(200);
+
+        assertThat(lone.takeOne(ToProcess.Pulse.class).unavailable()).containsExactly(yard.id());
+        assertThat(lone.take(ToProcess.FrameEnd.class)).isEmpty();
+    }
+
+    private ScriptedProcess shortcutWithoutAMainSession() {
+        scene.runMillis(100);
+        main.disconnect();
+        shortcut.disconnect();
+        scene.runMillis(GatewaySettings.DEFAULT.idleShareMicros() / 1_000 + 3_000);
+        scene.first.take(ToGroup.AskCopy.class);
+        ScriptedProcess lone = main.fork(ToGateway.Hello.Role.SHORTCUT);
+        scene.runMillis(100);
+        return lone;
     }
 
     private List<Integer> unavailableByShortcut() {

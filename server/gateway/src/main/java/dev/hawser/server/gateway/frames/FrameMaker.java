@@ -72,12 +72,20 @@ final class FrameMaker {
     /**
      * Returns the next frame of a shortcut, or null. It stops at the time that is waited for, since the process can use it only once it has
      * all its other shares that far.
+     *
+     * @param onGap runs if a frame is due, but would need more than entries
      */
     @Nullable
-    Frame nextOnDemand(long view) {
-        Capture capture =
-                hurry.pursue() ? Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy) : null;
-        if (capture == null || capture.highest() < capture.lowest()) {
+    Frame nextOnDemand(long view, Runnable onGap) {
+        if (!hurry.pursue()) {
+            return null;
+        }
+        Capture capture = Capture.ofTails(open.shares(), open.groups(), view);
+        if (capture == null || movedCopies.needFreshCopy(open.shares())) {
+            onGap.run();
+            return null;
+        }
+        if (capture.highest() < capture.lowest()) {
             return null;
         }
         return Frame.of(

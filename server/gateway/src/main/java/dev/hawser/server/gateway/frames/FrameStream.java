@@ -214,7 +214,7 @@ public final class FrameStream {
     /** A shortcut has the main session to fall back on, so it is told of anything that could make a turn wait. */
     public List<Integer> unavailableShares() {
         if (!watches) {
-            return open.idsOf(share -> share.tap().window() == null
+            return open.idsOf(share -> share.tap().tailWindow() == null
                     || share.tap().progress().isFeedStalled()
                     || routes.seemsLeaderless(share.group()));
         }
@@ -273,7 +273,7 @@ public final class FrameStream {
      * shares further than a frame can take them, since a frame stops at the hot share's closed time, which lags on purpose.
      */
     public ToProcess.Excerpt excerptAfter(long time) {
-        if (!bookmarks.allow(open.groups()) || Arrays.stream(open.shares()).anyMatch(movedCopies::needsFreshCopy)) {
+        if (!bookmarks.allow(open.groups()) || movedCopies.needFreshCopy(open.shares())) {
             return new ToProcess.Excerpt(List.of());
         }
         List<ToProcess.Excerpt.Run> runs = new ArrayList<>();
@@ -436,7 +436,7 @@ public final class FrameStream {
             if (!areHistoriesKnownToAgree(open)) {
                 return;
             }
-            Frame next = watches ? maker.next(view, onBeat, this::usableResumePoint) : maker.nextOnDemand(view);
+            Frame next = watches ? maker.next(view, onBeat, this::usableResumePoint) : maker.nextOnDemand(view, this::tellOfGap);
             if (next == null) {
                 return;
             }
@@ -449,6 +449,12 @@ public final class FrameStream {
             writer.begin(next);
         }
         writer.goOn();
+    }
+
+    /** Has the process take whatever waits for this shortcut to its main session. */
+    private void tellOfGap() {
+        hurry.clear();
+        outlet.send(new ToProcess.Pulse(0, routes.hub().loggedTime(), open.idsOf(share -> true)));
     }
 
     private boolean areHistoriesKnownToAgree(ShareSet shares) {

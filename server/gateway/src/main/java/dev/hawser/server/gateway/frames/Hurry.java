@@ -72,6 +72,12 @@ final class Hurry {
         }
     }
 
+    /** Stops waiting for any time. */
+    void clear() {
+        onView(highest);
+        highest = 0;
+    }
+
     void cancel() {
         closedWait.cancel();
         closedWait = Timer.NONE;

@@ -67,6 +67,10 @@ final class MovedCopies {
         return !unsent.isEmpty() && !silentGroupsOf(share).isEmpty();
     }
 
+    boolean needFreshCopy(OpenShare[] anyOf) {
+        return !unsent.isEmpty() && Arrays.stream(anyOf).anyMatch(this::needsFreshCopy);
+    }
+
     private List<Integer> silentGroupsOf(OpenShare share) {
         return unsent.contains(share.id()) ? bookmarks.questionFormerGroupsOf(share) : List.of();
     }

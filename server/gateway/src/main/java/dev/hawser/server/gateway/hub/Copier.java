@@ -48,9 +48,9 @@ final class Copier {
         return pulls.stream().mapToLong(pull -> pull.objects.heldBytes()).sum();
     }
 
-    /** A share that is resuming needs little, and views wait for it, so it does not queue. */
+    /** A share that needs no objects needs little, and views or turns wait for it, so it does not queue. */
     void pull(HeldShare share) {
-        if (share.isResuming()) {
+        if (share.wanted() != AskCopy.Extent.OBJECTS) {
             pulls.removeIf(pull -> pull.share.equals(share));
             start(share);
         } else {
@@ -158,7 +158,7 @@ final class Copier {
                 return;
             }
             pulls.remove(this);
-            share.loaded(objects, indexFromKey);
+            share.loaded(objects, indexFromKey, objects.lastWrite());
             onLoaded.accept(share);
             startMore();
         }
@@ -177,7 +177,7 @@ final class Copier {
 
         private void ask() {
             leader.accept(new AskCopy(
-                    copy, share.tap().share(), share.tap().move(), share.firstIndex(), nextChunk, share.isResuming()));
+                    copy, share.tap().share(), share.tap().move(), share.firstIndex(), nextChunk, share.wanted()));
         }
     }
 }

@@ -2,6 +2,9 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.server.shares.ShareObjects;
+import java.util.TreeMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
@@ -207,6 +210,14 @@ final class FollowedGroup {
         }
     }
 
+    /** Copies a share of which it has so far kept only the tail. */
+    void loadObjectsOf(int id) {
+        HeldShare share = shares.get(id);
+        if (share != null && share.isTailOnly()) {
+            load(share.tap());
+        }
+    }
+
     void take(FeedStart start) {
         Bookmark fed = progress.fed();
         boolean followsOn = start.era() == fed.era() || start.after().covers(fed);
@@ -254,7 +265,7 @@ final class FollowedGroup {
         for (Seal seal : feed.seals()) {
             HeldShare share = shares.get(seal.share());
             if (share != null && seal.move() > share.tap().move()) {
-                leave(share.tap(), seal, share.isLive() && seal.time() > 0);
+                leave(share.tap(), seal, share.isLive() && !share.isTailOnly() && seal.time() > 0);
             }
         }
         close(feed.closed());
@@ -316,6 +327,14 @@ final class FollowedGroup {
     void take(CopyChunk chunk) {
         if (chunk.era() == progress.fed().era()) {
             copier.take(chunk);
+        }
+    }
+
+    void take(ToHub.TailStart start) {
+        HeldShare share = start.era() == progress.fed().era() ? copier.end(start.copy()) : null;
+        if (share != null) {
+            share.loaded(new ShareObjects(), new TreeMap<>(Map.of(KeyRange.ALL.from(), start.index())), start.time());
+            onLoaded(share);
         }
     }
 
@@ -488,7 +507,9 @@ final class FollowedGroup {
         if ((idleMicros > keepIdleMicros || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
-        if (share.isLive()) {
+        if (share.isLive() && share.isTailOnly()) {
+            share.folded(share.tail().through(policy.foldThrough(share.tail(), limitBytes)));
+        } else if (share.isLive()) {
             long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : deleteRetentionMicros(share));
             folder.finishIfOvertaken(share, limitBytes);
             folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.server.peers.ToGroup.AskCopy.Extent;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.shares.ShareCopy;
@@ -28,9 +29,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A live share that is sealed keeps its base and tail, and is handed to its new group. It is then <em>resuming</em>: it keeps that
  * group's entries aside until those that it has missed since the seal have come.
+ *
+ * <p>A share that only shortcuts have asked for is <em>tail-only</em>. Their processes have its objects, so its base is neither copied nor
+ * kept up, and old entries are just dropped.
  */
 final class HeldShare {
-    private ShareTap tap;
+
+    private final boolean isTailOnly;    private ShareTap tap;
     private long firstIndex;
     private final Tail tail = new Tail();
     private final Turnover turnover = new Turnover();
@@ -63,12 +68,25 @@ final class HeldShare {
 
     /** Starts collecting the entries that come after the index. */
     HeldShare(ShareTap tap, long firstIndex) {
+        isTailOnly = !tap.needsObjects();
         this.tap = tap;
         this.firstIndex = firstIndex;
     }
 
     ShareTap tap() {
         return tap;
+    }
+
+    boolean isTailOnly() {
+        return isTailOnly;
+    }
+
+    /** Returns what it needs from the leader to become live. */
+    Extent wanted() {
+        if (resuming) {
+            return Extent.SINCE_ARRIVAL;
+        }
+        return isTailOnly ? Extent.NOTHING : Extent.OBJECTS;
     }
 
     /** Returns the lowest index that the copy may have. */
@@ -182,11 +200,11 @@ final class HeldShare {
         }
     }
 
-    void loaded(ShareObjects copy, NavigableMap<Key, Long> indexes) {
+    void loaded(ShareObjects copy, NavigableMap<Key, Long> indexes, long lastWrite) {
         objects = copy;
         indexFromKey = indexes;
         copyIndex = indexes.lastEntry().getValue();
-        baseTime = copy.lastWrite();
+        baseTime = lastWrite;
         early.forEach(this::add);
         early.clear();
         earlyBytes = 0;
@@ -210,7 +228,7 @@ final class HeldShare {
             turnover.advanceTo(releasedBeforeFreeze + tail.releasedBytes());
             var version = new Turnover.Version(turnover, turnover.mark(), frozenBytes + tail.heldBytes());
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
-            tap.publish(new ShareWindow(frozen, baseTime, frozen.horizon(), entries, lastTime, version));
+            tap.publish(new ShareWindow(frozen, baseTime, frozen.horizon(), entries, lastTime, version, isTailOnly));
         }
     }
 

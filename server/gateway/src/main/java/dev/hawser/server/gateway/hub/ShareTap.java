@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class ShareTap {
     private final long sealTime;
     private final AtomicInteger holders;
     private final AtomicInteger applications;
+    private final AtomicBoolean needsObjects;
     private volatile @Nullable ShareTap successor;
 
     /** The group that the share has left, until there is a window. The share may have yet to come from there. */
@@ -33,7 +35,7 @@ public final class ShareTap {
     private volatile long slowDownloadAt = Long.MIN_VALUE;
 
     ShareTap(int share, GroupProgress progress, int move) {
-        this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger());
+        this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger(), new AtomicBoolean());
     }
 
     private ShareTap(
@@ -42,7 +44,8 @@ public final class ShareTap {
             int move,
             long sealTime,
             AtomicInteger holders,
-            AtomicInteger applications) {
+            AtomicInteger applications, AtomicBoolean needsObjects) {
+        this.needsObjects = needsObjects;
         this.applications = applications;
         this.share = share;
         this.progress = progress;
@@ -54,7 +57,7 @@ public final class ShareTap {
     /** Ends this tap, and returns its successor. It must be called before the old group's closed time passes the seal. */
     ShareTap moveTo(GroupProgress group, int nextMove, long nextSealTime) {
         publish(null);
-        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, applications);
+        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, applications, needsObjects);
         next.source = progress;
         successor = next;
         return next;
@@ -116,7 +119,22 @@ public final class ShareTap {
      * while the hub has no usable copy.
      */
     public @Nullable ShareWindow window() {
+        ShareWindow present = window;
+        return present == null || present.isTailOnly() ? null : present;
+    }
+
+    /** Does the same for a caller that will read only the tail. */
+    public @Nullable ShareWindow tailWindow() {
         return window;
+    }
+
+    boolean needsObjects() {
+        return needsObjects.get();
+    }
+
+    /** Notes that a holder needs more than the tail, and tells whether it is the first. */
+    boolean askForObjects() {
+        return !needsObjects.getAndSet(true);
     }
 
     /** Tells whether the share has been deleted. It says so before the closed time passes the deletion. */

@@ -9,6 +9,7 @@ import dev.hawser.server.shares.ShareCopy;
  * @param horizon that of the base, which most frames then need not load
  * @param lastTime the time of the newest entry, or else the base's
  * @param version tells how much of the heap it comes to take for whoever keeps it
+ * @param isTailOnly whether the hub keeps no objects of the share, so that the base means nothing
  */
 public record ShareWindow(
-        ShareCopy base, long baseTime, long horizon, Entries tail, long lastTime, Turnover.Version version) {}
+        ShareCopy base, long baseTime, long horizon, Entries tail, long lastTime, Turnover.Version version, boolean isTailOnly) {}

@@ -2,6 +2,8 @@ package dev.hawser.server.gateway.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.server.gateway.hub.ShareTap;
+import java.util.function.Function;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.ShareWindow;
@@ -51,10 +53,30 @@ public final class Capture {
      */
     public static @Nullable Capture of(
             OpenShare[] open, GroupProgress[] groups, long view, Predicate<OpenShare> needsFreshCopy) {
+        return of(open, groups, view, needsFreshCopy, ShareTap::window);
+    }
+
+    /** Captures only the shares' entries after the view, or returns null if a tail does not reach back so far. */
+    public static @Nullable Capture ofTails(OpenShare[] open, GroupProgress[] groups, long view) {
+        return of(open, groups, view, share -> false, tap -> tailAfter(tap, view));
+    }
+
+    /** Returns a window whose tail has all the share's entries after the time, or null. */
+    public static @Nullable ShareWindow tailAfter(ShareTap tap, long time) {
+        ShareWindow window = tap.tailWindow();
+        return window == null || time < window.baseTime() || time < window.horizon() ? null : window;
+    }
+
+    private static @Nullable Capture of(
+            OpenShare[] open,
+            GroupProgress[] groups,
+            long view,
+            Predicate<OpenShare> needsFreshCopy,
+            Function<ShareTap, @Nullable ShareWindow> windows) {
         // The closed time must be read before the windows, for them to be complete up to it.
         var capture = new Capture(view, closedTimeOf(open, groups), needsFreshCopy);
         for (OpenShare share : open) {
-            ShareWindow window = share.tap().window();
+            ShareWindow window = windows.apply(share.tap());
             if (window == null) {
                 return null;
             }
@@ -92,8 +114,8 @@ public final class Capture {
     /** Returns all of one share's closed entries after a time, or null if its tail does not reach back so far. */
     public static ToProcess.Excerpt.@Nullable Run runOf(OpenShare share, long time) {
         long closed = share.tap().closed();
-        ShareWindow window = share.tap().window();
-        if (window == null || time < window.baseTime() || time < window.horizon()) {
+        ShareWindow window = tailAfter(share.tap(), time);
+        if (window == null) {
             return null;
         }
         return new ToProcess.Excerpt.Run(

@@ -224,7 +224,7 @@ final class Requests {
         } else {
             frames.join(
                     request,
-                    services.hold(shares, caller.identity(), forAnOperator),
+                    services.hold(shares, caller.identity(), forAnOperator, /* needsObjects= */ true),
                     views,
                     services.catalog().bookmark());
         }

@@ -93,10 +93,10 @@ record Services(
     }
 
     /** Has the hub keep the shares for a session of the identity. */
-    List<OpenShare> hold(List<ShareEntry> shares, Identity identity, boolean forAnOperator) {
+    List<OpenShare> hold(List<ShareEntry> shares, Identity identity, boolean forAnOperator, boolean needsObjects) {
         List<OpenShare> held = new ArrayList<>();
         for (ShareEntry share : shares) {
-            ShareTap tap = routes.hub().hold(share);
+            ShareTap tap = routes.hub().hold(share, needsObjects);
             if (!forAnOperator) {
                 tap.countApplications(1);
             }

@@ -93,7 +93,7 @@ final class Session implements Caller, Fetches.Reader {
                 services.counts(),
                 bookmarks,
                 hello.view(),
-                services.hold(shares, identity, hello.operator()),
+                services.hold(shares, identity, hello.operator(), !shortcut),
                 hello.resumePoints(),
                 !shortcut);
         this.committer = services.commits().newCommitter(this);

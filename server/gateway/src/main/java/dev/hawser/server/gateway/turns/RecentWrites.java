@@ -20,7 +20,7 @@ final class RecentWrites {
 
     /** Returns the time of the last write that it finds to what is claimed in the share, or the given time if it finds none after that. */
     static long latest(OpenShare share, List<Claim> claims, long after) {
-        ShareWindow window = share.tap().window();
+        ShareWindow window = share.tap().tailWindow();
         if (window == null) {
             return after;
         }

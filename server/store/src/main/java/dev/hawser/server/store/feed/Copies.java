@@ -83,13 +83,17 @@ public final class Copies {
             int holder = place.stage() == Moves.Stage.HERE ? group : place.otherGroup();
             context.sendToHub(
                     server, new ToHub.Elsewhere(group, ask.copy(), place.move() - (arriving ? 1 : 0), holder));
-        } else if (place.move() == ask.move() && ask.sinceArrival()) {
+        } else if (place.move() == ask.move() && ask.extent() == ToGroup.AskCopy.Extent.SINCE_ARRIVAL) {
             Slice missed = tail.entriesOf(ask.share(), arriving ? state.index() : place.index(), ask.minIndex());
             context.sendToHub(
                     server,
                     missed != null
                             ? new ToHub.Missed(group, ask.copy(), missed)
                             : new ToHub.Elsewhere(group, ask.copy(), ask.move(), group));
+        } else if (isHere(ask) && ask.extent() == ToGroup.AskCopy.Extent.NOTHING) {
+            long index = state.index();
+            context.sendToHub(
+                    server, new ToHub.TailStart(group, ask.copy(), index, state.eras().at(index), state.last()));
         } else if (isHere(ask)) {
             open(new HubCopy(server, ask));
         }

@@ -29,7 +29,7 @@ class CopiesTest {
         group.apply(new Command.Delete(SHARE, IdRanges.NONE));
 
         new Copies(context, group.state(), new FeedTail(1 << 10), 1)
-                .onAsk(LoneServer.ID, new ToGroup.AskCopy(7, SHARE, 0, 0, 0, false));
+                .onAsk(LoneServer.ID, new ToGroup.AskCopy(7, SHARE, 0, 0, 0, ToGroup.AskCopy.Extent.OBJECTS));
         loop.passMillis(10);
 
         assertThat(answers).containsExactly(new ToHub.NoCopy(context.group(), SHARE));
