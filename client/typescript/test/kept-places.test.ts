@@ -6,11 +6,14 @@ import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-
 
 const DEADLINE_MS = 500;
 const ASK_TURN = 6;
+const ASK_TURN_IF_DENIED = 110;
 
 async function contendedYard() {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
   return {
     gateway,
+    hawser,
+    yard,
     /** Starts a call that loses on the slot and is given a rank, and says at which rank it then queues. */
     async lose(slot: string, rank: number) {
       let id: TransactionId = '';
@@ -107,4 +110,29 @@ test('a quick call does not wait in its process behind a slow one', async () => 
   }
 
   expect(gateway.sent('askTurn').map(({ id }) => id)).toEqual(ids);
+});
+
+test('where losing is usual, the turn is asked for with the attempt', async () => {
+  const { gateway, hawser, yard, lose } = await contendedYard();
+  const win = async (id: TransactionId, time: number) => {
+    await gateway.grant(id, 7);
+    await gateway.commit(id, time, 2);
+    await gateway.endFrame(time);
+  };
+  for (let time = 101; time <= 106; time++) await win((await lose('hot', 7)).id, time);
+  gateway.packets.length = 0;
+
+  let id: TransactionId = '';
+  const outcome = hawser.tryTransact((tx) => {
+    id = tx.id;
+    yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`);
+  });
+  await gateway.pulse();
+  await gateway.deny(id, 'hot', 7);
+  await win(id, 107);
+
+  expect((await outcome).status).toBe('committed');
+  const kinds = gateway.packets.map((packet) => packet[0]);
+  expect(kinds).toContain(ASK_TURN_IF_DENIED);
+  expect(kinds).not.toContain(ASK_TURN);
 });

@@ -144,6 +144,7 @@ const toGateway: ToGateway[] = [
       { share: 300, span: range, mode: 'write' },
     ],
   },
+  { kind: 'askTurnIfDenied', id, turn: 1, leaseMicros: 20_000, patienceMicros: 9_800_000 },
   { kind: 'endTurn', id },
   { kind: 'resolve', request: 3, id },
   {

@@ -17,6 +17,7 @@ import type { Transaction } from './draft.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
+import { LossRates } from './loss-rates.js';
 import { RecentOutages } from './recent-outages.js';
 import { Reruns } from './reruns.js';
 
@@ -69,6 +70,7 @@ export class Calls {
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
   readonly fetcher: Fetcher;
+  readonly lossRates = new LossRates();
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
   /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */

@@ -7,11 +7,14 @@ import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Calls } from './calls.js';
 import { claimsOf, firstDistinct } from './claims.js';
+import type { Delivery } from './delivery.js';
 
 /** Any longer time is sent as this one. */
 const FOR_EVER_MS = 365 * 24 * 3_600_000;
 /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
 const MAX_SHORTCUT_BYTES = 64 << 10;
+/** No larger attempt can have its turn asked for in advance. */
+const MAX_BYTES_TO_ASK_WITH = 4 << 10;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. It asks by a shortcut where there is one. */
 export class Turn {
@@ -37,6 +40,9 @@ export class Turn {
   /** The hot key that the request is for, and how many hints had come when it was sent. */
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
+  /** Whether a denial of the last attempt counts in the loss rates, and whether the gateway then also asks for the turn by itself. */
+  #ifDenied: 'nothing' | 'counted' | 'asked' = 'nothing';
+  #rankAtGateway = 0n;
 
   constructor(
     private readonly calls: Calls,
@@ -65,21 +71,32 @@ export class Turn {
     // The latest loss comes first, as a gateway may keep only the first claim's share.
     this.#lostOn = firstDistinct([...blamed, ...stillUsed], most);
     this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
-    const { roundTripMs } = this.calls.connection.probes;
-    this.#bodyMs = Math.max(this.longMs, 2 * runMs);
-    this.#wayMs = TUNING.spareLeaseMs + 2 * roundTripMs;
+    this.#measure(runMs);
     this.#lostInView = BigInt(this.calls.views.latest.time);
     this.#way = bytes <= MAX_SHORTCUT_BYTES ? { share, key } : undefined;
     this.#hotKey = this.calls.shortcuts.hotKeyOf(lost);
+    const ifDenied = this.#ifDenied;
+    this.#ifDenied = 'nothing';
+    if (ifDenied !== 'nothing') this.calls.lossRates.onLoss(share);
+    if (ifDenied === 'asked' && this.rank === this.#rankAtGateway && this.#claims.length <= used.length) return;
     this.state = 'due';
     this.sendIfDue();
+  }
+
+  /** It must be called before the next message is taken, which may be the grant. */
+  onDenied({ rank, denial }: Incoming<'denied'>, wasResent: boolean): void {
+    this.rank ||= rank;
+    this.#rankAtGateway = rank;
+    // A later copy has no request with it.
+    if (wasResent || (denial.reason !== 'conflict' && denial.reason !== 'blocked')) this.#ifDenied = 'nothing';
+    if (this.#ifDenied === 'asked') this.state = 'asked';
   }
 
   onGranted({ turn, rank, limitMicros }: Incoming<'turnGranted'>): void {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
     this.wasEverGranted = true;
-    this.rank = rank;
+    this.rank = this.#rankAtGateway = rank;
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.hotKeys.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
@@ -110,11 +127,26 @@ export class Turn {
     return hasOverrun ? this.#tooSlow(neededMs) : undefined;
   }
 
-  /** A submit ends the turn at the gateway. */
-  onSubmit(): void {
+  /** A submit ends the turn at the gateway. One that is likely to lose is preceded by the request for a turn. */
+  onSubmit({ attempt, message, writesNothing }: Delivery, runMs: number): void {
     this.#wasUsedByLastAttempt = this.state === 'held';
     if (this.#wasUsedByLastAttempt) this.#turnsUsed++;
     this.state = 'none';
+    const isFirstTry = this.rank === 0n && this.#claims.length === 0 && !writesNothing && this.longMs === 0;
+    this.#ifDenied = isFirstTry ? 'counted' : 'nothing';
+    const { connection, lossRates } = this.calls;
+    const isLikelyToLose = isFirstTry && lossRates.onAttempt(attempt.parts.map(({ share }) => share));
+    if (isLikelyToLose && message.length <= MAX_BYTES_TO_ASK_WITH) {
+      this.#ifDenied = 'asked';
+      this.#measure(runMs);
+      connection.send({ kind: 'askTurnIfDenied', ...this.#nextRequest() });
+    }
+  }
+
+  /** Withdraws a request that went with the attempt, as the call has found a better way. */
+  endIfAskedWithAttempt(): void {
+    if (this.#ifDenied === 'asked') this.#withdraw();
+    this.#ifDenied = 'nothing';
   }
 
   /** Repeats in the main session a request that has gone with another. */
@@ -130,18 +162,22 @@ export class Turn {
   }
 
   end(): void {
+    this.#withdraw();
+    this.rank = 0n;
+  }
+
+  #withdraw(): void {
     const { id, calls } = this;
     if (this.state === 'asked' || this.state === 'held') calls.shortcuts.send(id, { kind: 'endTurn', id });
     calls.shortcuts.stopCarrying(id);
     this.state = 'none';
-    this.rank = 0n;
+    this.#ifDenied = 'nothing';
   }
 
   /** Goes on under another id, at the same rank. */
   rename(id: TransactionId): void {
-    const { rank } = this;
-    this.end();
-    [this.id, this.rank] = [id, rank];
+    this.#withdraw();
+    this.id = id;
   }
 
   #tooSlow(neededMs: number): Refused {
@@ -153,19 +189,26 @@ export class Turn {
     return refused('tooSlow', `${cause} Make the body quicker, or ${cure}`);
   }
 
+  #measure(runMs: number): void {
+    this.#bodyMs = Math.max(this.longMs, 2 * runMs);
+    this.#wayMs = TUNING.spareLeaseMs + 2 * this.calls.connection.probes.roundTripMs;
+  }
+
   #send(): void {
     this.state = 'asked';
+    const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
+    const terms = { rank: this.rank, longMicros, label: this.label, claims: this.#claims };
+    this.calls.shortcuts.ask({ kind: 'askTurn', ...this.#nextRequest(), ...terms }, this.#way);
+  }
+
+  #nextRequest(): { id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number } {
     // Losing under a turn mostly means that the lease was too short. But a move of the share or a new leader does it too, so
     // the time of a long body, which others would feel, grows only as it is measured. The gateway sets the limit.
     const growth = 2 ** this.#turnsUsed;
     const leaseMs = this.longMs > 0 ? this.#bodyMs + growth * this.#wayMs : growth * (this.#bodyMs + this.#wayMs);
     const leaseMicros = Math.ceil(1000 * Math.min(leaseMs, FOR_EVER_MS));
-    const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
-    const { id, rank, label } = this;
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);
-    const terms = { rank, leaseMicros, longMicros, patienceMicros: Math.floor(1000 * patienceMs) };
-    const { shortcuts } = this.calls;
-    this.#hintCountAtAsking = shortcuts.hotKeys.hintCount;
-    shortcuts.ask({ kind: 'askTurn', id, turn: ++this.#number, ...terms, label, claims: this.#claims }, this.#way);
+    this.#hintCountAtAsking = this.calls.shortcuts.hotKeys.hintCount;
+    return { id: this.id, turn: ++this.#number, leaseMicros, patienceMicros: Math.floor(1000 * patienceMs) };
   }
 }

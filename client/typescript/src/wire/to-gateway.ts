@@ -56,6 +56,7 @@ export type ToGateway =
       label: string;
       claims: readonly Claim[];
     }
+  | { kind: 'askTurnIfDenied'; id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number }
   | { kind: 'endTurn'; id: TransactionId }
   | { kind: 'acknowledge'; id: TransactionId; delivered: readonly Births[] }
   | { kind: 'leave' }
@@ -169,6 +170,9 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.varint(message.patienceMicros).string(message.label).list(message.claims, writeClaim);
     case 'acknowledge':
       return writeDelivered(writeId(out.byte(21), message.id), message.delivered);
+    case 'askTurnIfDenied':
+      writeId(out.byte(110), message.id).varint(message.turn);
+      return out.varint(message.leaseMicros).varint(message.patienceMicros);
     case 'endTurn':
       return writeId(out.byte(7), message.id);
     case 'resolve':

@@ -186,6 +186,10 @@ export function readSent(input: Reader) {
       const claims = input.list(() => [input.varint(), readSpan(input), input.byte()]);
       return { kind: 'askTurn', ...head, ...terms, claims } as const;
     }
+    case 110: {
+      const head = { id: readId(input), number: input.varint() };
+      return { kind: 'askTurnIfDenied', ...head, leaseMicros: input.varint(), patienceMicros: input.varint() } as const;
+    }
     case 7:
       return { kind: 'endTurn', id: readId(input) } as const;
     case 8:

@@ -439,6 +439,46 @@ class ContentionTest extends ClientStory {
         submitted();
     }
 
+    @Test
+    void whereLosingIsUsualTheTurnIsAskedForWithTheAttempt() {
+        loseOften();
+        var call = rewriteSlot("!");
+        var ask = gateway.take(ToGateway.AskTurnIfDenied.class);
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
+
+        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000));
+        commit(submitted(), 200);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+        assertThat(gateway.takeAll(ToGateway.AskTurnIfDenied.class)).isEmpty();
+    }
+
+    @Test
+    void afterASecondCopyOfTheAttemptTheTurnIsAskedForAnew() {
+        loseOften();
+        rewriteSlot("!");
+        var ask = gateway.take(ToGateway.AskTurnIfDenied.class);
+        submitted();
+        loop.passMillis(3_000);
+
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+
+        assertThat(asked().request()).isGreaterThan(ask.request());
+    }
+
+    private void loseOften() {
+        for (int time = 101; time < 108; time++) {
+            rewriteSlot("!");
+            var lost = submitted();
+            deny(lost, Denial.Reason.CONFLICT, 7);
+            gateway.send(new ToProcess.TurnGranted(lost.id(), 1, 7, 1_000_000));
+            commit(submitted(), time);
+        }
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).hasSize(6);
+        assertThat(gateway.takeAll(ToGateway.AskTurnIfDenied.class)).hasSize(1);
+    }
+
     private ToGateway.AskTurn asked() {
         return gateway.take(ToGateway.AskTurn.class);
     }

@@ -24,6 +24,7 @@ final class Delivery {
     private final Calls calls;
     private final Call call;
     private final Attempts attempts;
+    private final Turn turn;
     private Requests.@Nullable Request adoption;
     private Requests.@Nullable Request resolution;
     private @Nullable Submission submission;
@@ -42,7 +43,8 @@ final class Delivery {
 
     private long commitTime;
 
-    Delivery(Calls calls, Call call, Attempts attempts) {
+    Delivery(Calls calls, Call call, Attempts attempts, Turn turn) {
+        this.turn = turn;
         this.calls = calls;
         this.call = call;
         this.attempts = attempts;
@@ -127,6 +129,7 @@ final class Delivery {
 
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
     void resend() {
+        turn.onResend();
         calls.shortcuts.stopCarrying(call.id);
         if (calls.isTooLargeNow(Objects.requireNonNull(submission))) {
             // The limit has fallen since the first copy.

@@ -57,6 +57,11 @@ public record Denial(
             return worthRetrying;
         }
 
+        /** Tells whether another transaction was in the way, against which a turn helps. */
+        public boolean isRival() {
+            return this == CONFLICT || this == BLOCKED;
+        }
+
         /** Tells whether it judges what the body made of its reads, and so is true only if those were current. */
         public boolean restsOnReads() {
             return switch (this) {

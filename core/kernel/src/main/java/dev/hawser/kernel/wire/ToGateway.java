@@ -321,6 +321,21 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /**
+     * Goes right before a small {@code Submit} of the id. If that is denied because of a rival, this counts as an {@link AskTurn} for all
+     * that the attempt used, at the rank of the denial. The turn is then on its way before the process has heard of its loss.
+     */
+    record AskTurnIfDenied(TxId id, int request, long leaseMicros, long patienceMicros) implements ToGateway {
+        /** After a larger {@code Submit}, the turn is granted at once and holds nothing. */
+        public static final int MAX_SUBMIT_BYTES = 4 << 10;
+
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(110));
+            out.writeVarint(request).writeVarint(leaseMicros).writeVarint(patienceMicros);
+        }
+    }
+
     /** Gives up a turn, or a place in the queue for one. */
     record EndTurn(TxId id) implements ToGateway {
         @Override
@@ -545,6 +560,7 @@ public sealed interface ToGateway extends Message {
                         in.readVarint(),
                         in.readString(),
                         in.readList(Claim::read));
+            case 110 -> new AskTurnIfDenied(TxId.read(in), in.readInt(), in.readVarint(), in.readVarint());
             case 7 -> new EndTurn(TxId.read(in));
             case 21 -> new Acknowledge(TxId.read(in), Acknowledgement.read(in));
             case 8 -> new Resolve(in.readInt(), TxId.read(in));

@@ -135,6 +135,7 @@ class WireVectorsTest {
                 new ToGateway.Submit(new Attempt(ID, 2, 900, TIME, acknowledgement, List.of(), 0)));
         messages.put("acknowledge", new ToGateway.Acknowledge(ID, acknowledgement));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
+        messages.put("askTurnIfDenied", new ToGateway.AskTurnIfDenied(ID, 1, 20_000, 9_800_000));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
         Slice fingerprint = Slice.of(new Fingerprints().of(attemptWithEverything()));

@@ -145,11 +145,11 @@ public sealed interface ToLane extends Message {
     }
 
     /** Goes ahead of a {@link TurnReady}, for each key that the turn writes and that has often been handed on lately. */
-    record HotKey(TxId id, int share, Key key) implements ToLane {
+    record HotKey(TxId id, int leader, int share, Key key) implements ToLane {
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(5));
-            key.write(out.writeVarint(share));
+            key.write(out.writeVarint(leader).writeVarint(share));
         }
     }
 
@@ -250,7 +250,7 @@ public sealed interface ToLane extends Message {
             case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
             case 4 -> new TurnIsNext(TxId.read(in));
             case 60 -> new TurnIsNear(TxId.read(in));
-            case 5 -> new HotKey(TxId.read(in), in.readInt(), Key.read(in));
+            case 5 -> new HotKey(TxId.read(in), in.readInt(), in.readInt(), Key.read(in));
             case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
             case 8 -> new TurnOver(TxId.read(in), in.readInt(), in.readInt());
             case 125 -> new TurnQueued(TxId.read(in), in.readInt(), in.readInt(), in.readVarint(), in.readLong());

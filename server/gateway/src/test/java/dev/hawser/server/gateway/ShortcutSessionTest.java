@@ -86,7 +86,7 @@ class ShortcutSessionTest {
         TxId id = ask(main);
         main.packets.clear();
 
-        scene.first.tell(new ToLane.HotKey(id, yard.id(), HOT));
+        scene.first.tell(new ToLane.HotKey(id, 11, yard.id(), HOT));
         scene.first.tell(new ToLane.TurnReady(id, 1, 1, 0));
 
         assertThat(main.packets).hasSize(1);
@@ -127,9 +127,9 @@ class ShortcutSessionTest {
         ScriptedProcess lone = shortcutWithoutAMainSession();
         TxId id = ask(lone);
         scene.first.tell(new ToLane.TurnReady(id, 1, 1, scene.first.commit(yard, Scene.add("k", 1))));
-        scene.runMillis(200);
 
         assertThat(lone.takeOne(ToProcess.Pulse.class).unavailable()).containsExactly(yard.id());
+        scene.runMillis(200);
         assertThat(lone.take(ToProcess.FrameEnd.class)).isEmpty();
     }
 

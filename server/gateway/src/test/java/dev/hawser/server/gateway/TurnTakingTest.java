@@ -2,6 +2,7 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
@@ -119,6 +120,43 @@ class TurnTakingTest {
         scene.first.tell(new ToLane.TurnsKept(scene.first.group, 8));
         scene.runMillis(300);
         assertThat(scene.first.take(QueueForTurn.class)).hasSize(20);
+    }
+
+    @Test
+    void aTurnThatIsAskedForWithAnAttemptInOneGroupTravelsWithIt() {
+        Attempt attempt = submitAndAskIfDenied(yard);
+        assertThat(scene.first.take(ToGroup.ValidateOrQueue.class)).hasSize(1);
+
+        scene.first.vote(attempt, new Vote.No(Denial.of(Denial.Reason.CONFLICT)));
+        ready(scene.first, attempt.id(), 0);
+
+        process.takeOne(ToProcess.Denied.class);
+        process.takeOne(TurnGranted.class);
+        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
+    }
+
+    @Test
+    void inSeveralGroupsTheLaneAsksForItAtTheDenial() {
+        Attempt attempt = submitAndAskIfDenied(yard, berth);
+
+        scene.first.vote(attempt, new Vote.No(Denial.of(Denial.Reason.CONFLICT)));
+
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(1);
+        assertThat(scene.second.take(QueueForTurn.class)).hasSize(1);
+    }
+
+    @Test
+    void aDenialWithoutARivalAsksForNoTurn() {
+        scene.first.vote(submitAndAskIfDenied(yard), new Vote.No(Denial.of(Denial.Reason.MOVED)));
+
+        process.takeOne(ToProcess.Denied.class);
+        assertThat(scene.report().turns()).isZero();
+    }
+
+    private Attempt submitAndAskIfDenied(ShareEntry... shares) {
+        Attempt attempt = scene.attempt(scene.newId(0), shares);
+        process.say(new ToGateway.AskTurnIfDenied(attempt.id(), 1, LEASE_MICROS, LEASE_MICROS), new ToGateway.Submit(attempt));
+        return attempt;
     }
 
     @Test

@@ -46,6 +46,7 @@ class WireFuzzerTest {
             new ToGateway.Probe(1),
             new ToGateway.AskTurn(ID, 1, 0, 1_000, 0, 5_000, "label", Claim.of(ATTEMPT)),
             new ToGateway.Submit(ATTEMPT),
+            new ToGateway.AskTurnIfDenied(ID, 1, 20_000, 1_000_000),
             new ToGateway.EndTurn(ID),
             new ToGateway.Acknowledge(ID, new Acknowledgement.Delivered(List.of(new Acknowledgement.Births(1, 5)))),
             new ToGateway.Resolve(3, ID),

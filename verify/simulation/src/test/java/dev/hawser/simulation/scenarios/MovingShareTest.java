@@ -330,7 +330,7 @@ class MovingShareTest {
         return message instanceof ToGroup.AskPiece
                 || message instanceof ToGroup.Piece
                 || (message instanceof ToHub.Feed feed && !feed.seals().isEmpty())
-                || (message instanceof ToGroup.AskCopy ask && ask.sinceArrival())
+                || (message instanceof ToGroup.AskCopy ask && (ask.extent() == ToGroup.AskCopy.Extent.SINCE_ARRIVAL))
                 || message instanceof ToHub.Missed;
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -35,6 +36,9 @@ final class InFlight {
 
     /** What to do about the attempt's turn once there is a verdict. */
     private Runnable afterVerdict;
+
+    @Nullable
+    TurnIfDenied ifDenied;
 
     /** Its wait for a time round: before it is sent, or before it is confirmed. */
     Timer timeWait = Timer.NONE;
@@ -73,7 +77,12 @@ final class InFlight {
     }
 
     boolean fitsABundle() {
-        return writes && !withdrawn && groups.size() == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+        return writes && !withdrawn && ifDenied == null && groups.size() == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+    }
+
+    /** Notes that its turn, if it had one, is known to have ended at the leader. */
+    void onTurnSpent() {
+        afterVerdict = () -> {};
     }
 
     /** Stops asking the groups, and ends its turn. */

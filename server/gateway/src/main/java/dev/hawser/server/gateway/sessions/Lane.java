@@ -204,8 +204,8 @@ public final class Lane {
             services.turns().take(ready);
         } else if (message instanceof ToLane.HotKey hot) {
             var hint = new ToProcess.HotKey(
-                    hot.share(), hot.key(), services.catalog().gatewayOn(server));
-            services.turns().onHotKey(hot.id(), hint, server == courier.self());
+                    hot.share(), hot.key(), services.catalog().gatewayOn(hot.leader()));
+            services.turns().onHotKey(hot.id(), hint, hot.leader() == courier.self());
         } else if (message instanceof ToLane.TurnIsNext next) {
             services.turns().take(next);
         } else if (message instanceof ToLane.TurnIsNear near) {

@@ -110,6 +110,8 @@ final class Session implements Caller, Fetches.Reader {
             submit(submit, bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
             services.turns().ask(turnTaker, ask, bytes);
+        } else if (message instanceof ToGateway.AskTurnIfDenied ask) {
+            services.turns().askIfDenied(turnTaker, ask);
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
         } else if (message instanceof ToGateway.Acknowledge last) {
@@ -199,7 +201,7 @@ final class Session implements Caller, Fetches.Reader {
         Problem problem =
                 origins.admit(attempt.id()) ? services.fullHeaps().problemWith(attempt, identity) : Origins.TOO_MANY;
         if (problem == null) {
-            services.commits().submit(committer, submit, bytes);
+            services.commits().submit(committer, submit, bytes, services.turns().ifDenied(turnTaker, submit, bytes));
         } else {
             send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
         }

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.turns;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 
@@ -15,6 +17,9 @@ public final class TurnTaker {
 
     /** A process has a shortcut only because it has queued before. So it is no newcomer there, and draws no lot. */
     final boolean isShortcut;
+
+    /** The request that goes with the session's next attempt. */
+    ToGateway.@Nullable AskTurnIfDenied askIfDenied;
 
     boolean hasMissedOldRank;
     private boolean readerTurnTaken;

@@ -77,6 +77,10 @@ public final class Turns {
 
     /** Takes a request that came in so many bytes. */
     public void ask(TurnTaker taker, AskTurn ask, int bytes) {
+        ask(taker, ask, bytes, /* leaderHasIt= */ false);
+    }
+
+    void ask(TurnTaker taker, AskTurn ask, int bytes, boolean leaderHasIt) {
         long now = routes.clock().now();
         long rank = Ranks.admit(ask.rank(), now);
         boolean asReader = ask.claims().stream()
@@ -85,9 +89,23 @@ public final class Turns {
         long limitMicros = limitFor(ask, asReader);
         if (!taker.caller.identity().owns(ask.id())
                 || ask.longMicros() > limitMicros
-                || !queue(taker, ask, bytes, rank, asReader)) {
+                || !queue(taker, ask, bytes, rank, asReader, leaderHasIt)) {
             taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank, limitMicros));
         }
+    }
+
+    public void askIfDenied(TurnTaker taker, ToGateway.AskTurnIfDenied ask) {
+        taker.askIfDenied = ask;
+    }
+
+    /** Returns the turn that the session has asked for in case this attempt loses, or null. */
+    public @Nullable TurnIfDenied ifDenied(TurnTaker taker, ToGateway.Submit submit, int bytes) {
+        ToGateway.AskTurnIfDenied ask = taker.askIfDenied;
+        if (ask == null || !ask.id().equals(submit.attempt().id())) {
+            return null;
+        }
+        taker.askIfDenied = null;
+        return new TurnIfDenied(this, taker, ask, submit, bytes, settings.turnMicros());
     }
 
     /** The right to read must not be a way to keep writers out, so a reader gets half a turn, whatever it says. */
@@ -98,7 +116,7 @@ public final class Turns {
         return ask.longMicros() > 0 ? settings.longTurnMicros() : settings.turnMicros();
     }
 
-    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank, boolean asReader) {
+    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank, boolean asReader, boolean leaderHasIt) {
         Turn earlier = turns.get(ask.id());
         if (earlier != null && earlier.taker == taker) {
             earlier.leave();
@@ -149,7 +167,7 @@ public final class Turns {
             }
         });
         turns.put(ask.id(), turn);
-        turn.queue(rounds);
+        turn.queue(rounds, leaderHasIt);
         return true;
     }
 

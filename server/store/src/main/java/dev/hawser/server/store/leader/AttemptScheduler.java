@@ -102,8 +102,14 @@ final class AttemptScheduler implements Bundles.Host {
 
     @Override
     public void onValidate(Mailbox lane, ToGroup.Validate message) {
+        onValidate(lane, message, null);
+    }
+
+    /** The task runs once the lane has been told that the attempt has lost to a rival. */
+    void onValidate(Mailbox lane, ToGroup.Validate message, @Nullable Runnable onLoss) {
         var request =
                 new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
+        request.onLoss = onLoss;
         Request known = unanswered.get(request.id);
         if (known != null) {
             known.addLane(lane);
@@ -290,7 +296,7 @@ final class AttemptScheduler implements Bundles.Host {
         Command.Validate command = voter.validation(
                 request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
         request.isHot = false;
-        if (turns.concern(request.attempt)) {
+        if (request.onLoss != null || request.hasTurn() || turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
@@ -373,6 +379,9 @@ final class AttemptScheduler implements Bundles.Host {
         }
         if (vote instanceof Vote.No no) {
             hotObjects.lost(no.denial());
+            if (request.onLoss != null && no.denial().reason().isRival()) {
+                request.onLoss.run();
+            }
         }
     }
 
@@ -406,6 +415,9 @@ final class AttemptScheduler implements Bundles.Host {
         /** The other groups' votes, if this one votes last. */
         @Nullable
         Tally othersVotes;
+
+        @Nullable
+        Runnable onLoss;
 
         Admitted.@Nullable Entry admitted;
 

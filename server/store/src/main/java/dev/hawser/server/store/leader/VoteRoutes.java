@@ -80,15 +80,9 @@ final class VoteRoutes {
         voted.write(gatheredFor(lane));
     }
 
-    /** Has a gateway fed at once, as the holder of a turn waits there for its view. */
-    void hurryFeedTo(Mailbox lane) {
-        if (!byGateway.containsKey(lane.server())) {
-            feeds.onAwaitedAt(lane.server());
-            return;
-        }
-        // A follower feeds a gateway before it passes votes on, even if there are none.
-        gatheredFor(lane);
-        if (!isHurryPosted) {
+    /** Lets what has been sent to the lane wait for no batch, as a whole queue waits for it. */
+    void hurryTo(Mailbox lane) {
+        if (byGateway.containsKey(lane.server()) && !isHurryPosted) {
             isHurryPosted = true;
             context.loop().execute(() -> {
                 isHurryPosted = false;

@@ -42,16 +42,16 @@ public final class HotKeys {
         this.gapMicros = gapMicros;
     }
 
-    /** Counts a request, and returns the hints for those keys that the turn writes and that are hot. */
-    public List<ToLane.HotKey> onRequest(ToGroup.QueueForTurn turn, long nowMicros) {
-        List<ToLane.HotKey> hot = new ArrayList<>(0);
+    /** Counts a request, and returns the turn's claims on the hot keys that it writes. */
+    public List<Claim> onRequest(ToGroup.QueueForTurn turn, long nowMicros) {
+        List<Claim> hot = new ArrayList<>(0);
         int counted = 0;
         for (Claim claim : turn.claims()) {
             if (claim.mode() == Claim.Mode.WRITE
-                    && claim.span() instanceof Key key
+                    && claim.span() instanceof Key
                     && counted++ < MAX_CLAIMS_COUNTED
                     && warm(claim, turn.id().origin(), nowMicros) > silence.microsOf(HOT_TICKS)) {
-                hot.add(new ToLane.HotKey(turn.id(), claim.share(), key));
+                hot.add(claim);
             }
         }
         return hot;

@@ -23,7 +23,7 @@ class HotKeysTest {
             requestAfter(10, turn, "header");
         }
         assertThat(requestAfter(10, 20, "header"))
-                .extracting(ToLane.HotKey::key)
+                .extracting(Claim::span)
                 .containsExactly(Key.of("header"));
 
         assertThat(requestAfter(1_000, 21, "header")).isEmpty();
@@ -44,7 +44,7 @@ class HotKeysTest {
         }
     }
 
-    private List<ToLane.HotKey> requestAfter(long millis, long origin, String key) {
+    private List<Claim> requestAfter(long millis, long origin, String key) {
         nowMicros += Micros.ofMillis(millis);
         var claim = new Claim(1, Key.of(key), Claim.Mode.WRITE);
         var turn = new ToGroup.QueueForTurn(

@@ -32,6 +32,7 @@ class TurnsTest {
     private final List<TxId> granted = new ArrayList<>();
     private final List<TxId> next = new ArrayList<>();
     private long now;
+    private Mailbox lane = new Mailbox(1, Mailbox.Kind.LANE, 0);
     private final Turns.Host host = new Turns.Host() {
         @Override
         public long nowMicros() {
@@ -196,6 +197,7 @@ class TurnsTest {
     void aTurnThatIsNotRenewedLapses() {
         queue(increment());
         now += Micros.ofSeconds(2);
+        lane = new Mailbox(2, Mailbox.Kind.LANE, 0);
         Attempt next = increment();
         queue(next);
 
@@ -207,7 +209,6 @@ class TurnsTest {
 
     @Test
     void aLaneKeepsAllItsTicketsAtOnceAndGetsANewEpochIfTheyLapse() {
-        var lane = new Mailbox(1, Mailbox.Kind.LANE, 0);
         Attempt holder = increment();
         Attempt waiter = increment();
         queue(holder, Scope.SEVERAL_GROUPS, LEASE_MICROS, Long.MAX_VALUE);
@@ -417,7 +418,7 @@ class TurnsTest {
 
     private void queue(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
         turns.queue(
-                new Mailbox(1, Mailbox.Kind.LANE, 0),
+                lane,
                 new ToGroup.QueueForTurn(
                         0,
                         attempt.id(),
