@@ -266,11 +266,11 @@ export class Connection {
   }
 
   #candidateHello(shares: readonly number[]): Uint8Array {
-    const isShortcut = shares.length > 0 && shares.length <= MAX_NAMED_SHARES;
-    const named = isShortcut ? { view: this.listener.heldShares().view, shares } : { view: 0, shares: [] };
+    const preloads = shares.length > 0 && shares.length <= MAX_NAMED_SHARES;
+    const named = preloads ? { view: this.listener.heldShares().view, shares } : { view: 0, shares: [] };
     return encode({
       kind: 'hello',
-      isShortcut,
+      role: preloads ? 'preloading' : 'ordinary',
       cluster: this.#cluster,
       token: this.tokens.current,
       bookmarks: this.bookmarks.all,

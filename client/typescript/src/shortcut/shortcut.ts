@@ -144,7 +144,7 @@ export class Shortcut {
     const { connection, intake, tokens } = this.around;
     [this.#token, this.#knownView] = [tokens.current, intake.received];
     const holdings = { view: this.#knownView, shares: this.shares, bookmarks: connection.bookmarks.all };
-    return encode({ kind: 'hello', isShortcut: true, cluster: connection.cluster, token: this.#token, ...holdings });
+    return encode({ kind: 'hello', role: 'shortcut', cluster: connection.cluster, token: this.#token, ...holdings });
   }
 
   #probe(): void {

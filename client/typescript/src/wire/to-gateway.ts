@@ -28,6 +28,9 @@ export type Question =
   | { kind: 'adopt'; id: TransactionId; adopter: bigint }
   | { kind: 'admin'; command: string; json: string };
 
+/** A second session is a shortcut, or has a gateway copy the shares before the main session moves there. */
+const HELLO_KINDS = { ordinary: 1, preloading: 13, shortcut: 111 };
+
 export type ToGateway =
   | (Question & { request: number })
   | {
@@ -36,7 +39,7 @@ export type ToGateway =
       token: string;
       view: number;
       shares: readonly number[];
-      isShortcut?: boolean;
+      role?: keyof typeof HELLO_KINDS;
       bookmarks?: readonly Bookmark[];
       resumePoints?: readonly ResumePoint[];
     }
@@ -84,7 +87,7 @@ function write(out: Writer, message: ToGateway): Writer {
       if (message.bookmarks?.length) out.byte(41).list(message.bookmarks, writeBookmark);
       if (message.resumePoints?.length) out.byte(42).list(message.resumePoints, writeResumePoint);
       out
-        .byte(message.isShortcut ? 13 : 1)
+        .byte(HELLO_KINDS[message.role ?? 'ordinary'])
         .varint(VERSION)
         .i64(message.cluster)
         .string(message.token)

@@ -142,9 +142,10 @@ export function readSent(input: Reader) {
     case 42:
       return { kind: 'resumePoints', points: input.list(readResumePoint) } as const;
     case 1:
-    case 13: {
+    case 13:
+    case 111: {
       const [, cluster, token, view] = [input.varint(), input.i64(), input.string(), input.varint()];
-      return { kind: 'hello', isShortcut: kind === 13, cluster, token, view, shares: input.list(readInt) } as const;
+      return { kind: 'hello', isShortcut: kind !== 1, cluster, token, view, shares: input.list(readInt) } as const;
     }
     case 2:
       return {

@@ -8,7 +8,7 @@ import { readBookmark } from '../../dist/wire/bookmark.js';
 import { decodePacket } from '../../dist/wire/to-process.js';
 
 const [name, ...addresses] = process.argv.slice(2);
-const SHORTCUT_HELLO = 13;
+const SHORTCUT_HELLO = 111;
 const BOOKMARKS_OF_HELLO = 41;
 const report = { taken: [], notApplied: [], faults: [] };
 let verdictsByShortcut = 0;

@@ -141,7 +141,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
 
     @Override
     public ToGateway.Hello helloAhead(long cluster, String token) {
-        ToGateway.Hello withShares = intake.shortcutHello(cluster, token, intake.wantedShares());
+        ToGateway.Hello withShares =
+                intake.secondHello(cluster, token, intake.wantedShares(), ToGateway.Hello.Role.PRELOADING);
         return withShares != null ? withShares : new ToGateway.Hello(ToGateway.VERSION, cluster, token, 0, List.of());
     }
 

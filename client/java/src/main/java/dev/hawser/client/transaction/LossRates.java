@@ -25,7 +25,8 @@ final class LossRates {
     boolean onAttempt(List<ShareHandle> shares) {
         boolean isUsual = false;
         for (int i = 0; i < shares.size() && !rates.isEmpty(); i++) {
-            Double rate = rates.computeIfPresent(shares.get(i).id(), (share, last) -> last < NEGLIGIBLE ? null : last * (1 - SMOOTHING));
+            Double rate = rates.computeIfPresent(
+                    shares.get(i).id(), (share, last) -> last < NEGLIGIBLE ? null : last * (1 - SMOOTHING));
             isUsual |= rate != null && rate > USUAL;
         }
         return isUsual;

@@ -90,11 +90,11 @@ public final class Intake {
     }
 
     /** Returns what starts a second session on some of the open shares, or null if they are none or too many. */
-    public ToGateway.@Nullable Hello shortcutHello(long cluster, String token, List<Integer> shares) {
+    public ToGateway.@Nullable Hello secondHello(
+            long cluster, String token, List<Integer> shares, ToGateway.Hello.Role role) {
         return shares.isEmpty() || shares.size() > MAX_NAMED_SHARES
                 ? null
-                : new ToGateway.Hello(
-                        ToGateway.VERSION, cluster, token, received(), shares, ToGateway.Hello.Role.SHORTCUT);
+                : new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares, role);
     }
 
     /** Tells the main session of the received view, if that has got ahead of it. */

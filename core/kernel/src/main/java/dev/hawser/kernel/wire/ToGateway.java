@@ -53,7 +53,9 @@ public sealed interface ToGateway extends Message {
             /** It takes the admin right. It is served even while the gateway reaches no group, and may open every share. */
             OPERATOR(12),
             /** The process has another session for its frames. This one names only some shares, and gets only the frames that its turns and commits wait for. */
-            SHORTCUT(13);
+            SHORTCUT(111),
+            /** The same, but the process may soon move its main session here. So the gateway also copies the shares' objects. */
+            PRELOADING(13);
 
             private final int kind;
 
@@ -85,6 +87,11 @@ public sealed interface ToGateway extends Message {
         public Hello speakingUpTo(int newest) {
             return new Hello(
                     version, cluster, token, view, shares, role, bookmarks, resumePoints, Math.max(version, newest));
+        }
+
+        /** Tells whether the process has another session for its frames. */
+        public boolean isSecondSession() {
+            return role == Role.SHORTCUT || role == Role.PRELOADING;
         }
 
         public boolean operator() {
@@ -540,7 +547,7 @@ public sealed interface ToGateway extends Message {
     static ToGateway read(ByteReader in, Function<ByteReader, Attempt> readAttempt) {
         int kind = in.readByte();
         return switch (kind) {
-            case 1, 12, 13, 42 -> readHello(kind, in);
+            case 1, 12, 13, 42, 111 -> readHello(kind, in);
             case 40 -> new Bookmarks(SignedBookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
             case 120 -> readHelloWithVersions(in);

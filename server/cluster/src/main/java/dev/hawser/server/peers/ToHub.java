@@ -150,7 +150,12 @@ public sealed interface ToHub extends Message {
     record TailStart(int group, long copy, long index, long era, long time) implements ToHub {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(125).writeVarint(group).writeLong(copy).writeVarint(index).writeLong(era).writeVarint(time);
+            out.writeByte(125)
+                    .writeVarint(group)
+                    .writeLong(copy)
+                    .writeVarint(index)
+                    .writeLong(era)
+                    .writeVarint(time);
         }
     }
 

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -11,6 +10,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import org.junit.jupiter.api.Test;

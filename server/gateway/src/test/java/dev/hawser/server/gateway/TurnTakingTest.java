@@ -2,9 +2,9 @@ package dev.hawser.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
@@ -155,7 +155,9 @@ class TurnTakingTest {
 
     private Attempt submitAndAskIfDenied(ShareEntry... shares) {
         Attempt attempt = scene.attempt(scene.newId(0), shares);
-        process.say(new ToGateway.AskTurnIfDenied(attempt.id(), 1, LEASE_MICROS, LEASE_MICROS), new ToGateway.Submit(attempt));
+        process.say(
+                new ToGateway.AskTurnIfDenied(attempt.id(), 1, LEASE_MICROS, LEASE_MICROS),
+                new ToGateway.Submit(attempt));
         return attempt;
     }
 

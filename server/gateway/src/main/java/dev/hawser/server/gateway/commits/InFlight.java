@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -9,6 +8,7 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Tally;
@@ -77,7 +77,11 @@ final class InFlight {
     }
 
     boolean fitsABundle() {
-        return writes && !withdrawn && ifDenied == null && groups.size() == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+        return writes
+                && !withdrawn
+                && ifDenied == null
+                && groups.size() == 1
+                && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
     }
 
     /** Notes that its turn, if it had one, is known to have ended at the leader. */

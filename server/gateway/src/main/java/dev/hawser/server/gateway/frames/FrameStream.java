@@ -436,7 +436,9 @@ public final class FrameStream {
             if (!areHistoriesKnownToAgree(open)) {
                 return;
             }
-            Frame next = watches ? maker.next(view, onBeat, this::usableResumePoint) : maker.nextOnDemand(view, this::tellOfGap);
+            Frame next = watches
+                    ? maker.next(view, onBeat, this::usableResumePoint)
+                    : maker.nextOnDemand(view, this::tellOfGap);
             if (next == null) {
                 return;
             }

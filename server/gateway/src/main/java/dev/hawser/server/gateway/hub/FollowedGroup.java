@@ -2,11 +2,9 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.server.shares.ShareObjects;
-import java.util.TreeMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
@@ -19,6 +17,7 @@ import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.peers.ToHub.Feed;
 import dev.hawser.server.peers.ToHub.FeedStart;
 import dev.hawser.server.peers.ToHub.Pledge;
+import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +26,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.server.peers.ToGroup.AskCopy.Extent;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.server.peers.ToGroup.AskCopy.Extent;
 import dev.hawser.server.shares.ShareCopy;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayList;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldShare {
 
-    private final boolean isTailOnly;    private ShareTap tap;
+    private final boolean isTailOnly;
+    private ShareTap tap;
     private long firstIndex;
     private final Tail tail = new Tail();
     private final Turnover turnover = new Turnover();

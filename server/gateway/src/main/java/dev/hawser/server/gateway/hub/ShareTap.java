@@ -44,7 +44,8 @@ public final class ShareTap {
             int move,
             long sealTime,
             AtomicInteger holders,
-            AtomicInteger applications, AtomicBoolean needsObjects) {
+            AtomicInteger applications,
+            AtomicBoolean needsObjects) {
         this.needsObjects = needsObjects;
         this.applications = applications;
         this.share = share;

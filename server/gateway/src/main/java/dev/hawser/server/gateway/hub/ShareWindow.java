@@ -12,4 +12,10 @@ import dev.hawser.server.shares.ShareCopy;
  * @param isTailOnly whether the hub keeps no objects of the share, so that the base means nothing
  */
 public record ShareWindow(
-        ShareCopy base, long baseTime, long horizon, Entries tail, long lastTime, Turnover.Version version, boolean isTailOnly) {}
+        ShareCopy base,
+        long baseTime,
+        long horizon,
+        Entries tail,
+        long lastTime,
+        Turnover.Version version,
+        boolean isTailOnly) {}

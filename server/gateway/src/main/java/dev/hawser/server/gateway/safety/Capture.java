@@ -2,10 +2,9 @@ package dev.hawser.server.gateway.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.server.gateway.hub.ShareTap;
-import java.util.function.Function;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.GroupProgress;
+import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.peers.ClosedTimes;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

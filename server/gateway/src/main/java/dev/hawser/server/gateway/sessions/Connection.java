@@ -308,7 +308,7 @@ final class Connection implements Link.Listener {
         Catalog catalog = services.catalog();
         silenceMicros = 0;
         // A shortcut's frames are few and short, and others wait for each of them.
-        if (hello.role() != Hello.Role.SHORTCUT) {
+        if (!hello.isSecondSession()) {
             outlet.paceByReceipts(services.routes().silence(), services.lateness());
         }
         link.belongsTo(holder);
@@ -332,7 +332,7 @@ final class Connection implements Link.Listener {
 
     /** While a group is down, all its processes ask other gateways for its shares. Those would be copied for nobody when it returns. */
     private boolean isUseless(Hello hello, List<ShareEntry> shares) {
-        return hello.role() == Hello.Role.SHORTCUT
+        return hello.isSecondSession()
                 && !shares.isEmpty()
                 && shares.stream().allMatch(share -> services.routes().isUnreachable(share.group()));
     }

@@ -83,7 +83,7 @@ final class Session implements Caller, Fetches.Reader {
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
-        this.shortcut = hello.role() == ToGateway.Hello.Role.SHORTCUT;
+        this.shortcut = hello.isSecondSession();
         this.bookmarks = new Bookmarks(services.routes(), services.catalog(), number, outlet::send);
         bookmarks.take(hello.bookmarks());
         this.frames = new FrameStream(
@@ -93,7 +93,7 @@ final class Session implements Caller, Fetches.Reader {
                 services.counts(),
                 bookmarks,
                 hello.view(),
-                services.hold(shares, identity, hello.operator(), !shortcut),
+                services.hold(shares, identity, hello.operator(), hello.role() != ToGateway.Hello.Role.SHORTCUT),
                 hello.resumePoints(),
                 !shortcut);
         this.committer = services.commits().newCommitter(this);

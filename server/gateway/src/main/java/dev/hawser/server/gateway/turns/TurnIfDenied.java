@@ -21,7 +21,13 @@ public final class TurnIfDenied {
     private final long limitMicros;
     private boolean isWithAttempt;
 
-    TurnIfDenied(Turns turns, TurnTaker taker, ToGateway.AskTurnIfDenied ask, ToGateway.Submit submit, int bytes, long limitMicros) {
+    TurnIfDenied(
+            Turns turns,
+            TurnTaker taker,
+            ToGateway.AskTurnIfDenied ask,
+            ToGateway.Submit submit,
+            int bytes,
+            long limitMicros) {
         this.turns = turns;
         this.taker = taker;
         this.ask = ask;
@@ -36,7 +42,8 @@ public final class TurnIfDenied {
             return message;
         }
         isWithAttempt = true;
-        return new ToGroup.ValidateOrQueue(validate, ask.request(), Math.min(ask.leaseMicros(), limitMicros), limitMicros, ask.patienceMicros());
+        return new ToGroup.ValidateOrQueue(
+                validate, ask.request(), Math.min(ask.leaseMicros(), limitMicros), limitMicros, ask.patienceMicros());
     }
 
     /** Hears that the process has been told of a denial, so long after the attempt came. */
@@ -48,10 +55,12 @@ public final class TurnIfDenied {
         List<Claim> claims = !isSmall()
                 ? List.of()
                 : Claim.of(submit.attempt()).stream()
-                        .sorted(Comparator.comparing(claim -> claim.share() != denial.share() || !claim.span().contains(denial.key())))
+                        .sorted(Comparator.comparing(claim ->
+                                claim.share() != denial.share() || !claim.span().contains(denial.key())))
                         .toList();
         long patienceMicros = Math.max(0, ask.patienceMicros() - tookMicros);
-        var turn = new ToGateway.AskTurn(ask.id(), ask.request(), rank, ask.leaseMicros(), 0, patienceMicros, submit.label(), claims);
+        var turn = new ToGateway.AskTurn(
+                ask.id(), ask.request(), rank, ask.leaseMicros(), 0, patienceMicros, submit.label(), claims);
         turns.ask(taker, turn, bytes, isWithAttempt);
     }
 

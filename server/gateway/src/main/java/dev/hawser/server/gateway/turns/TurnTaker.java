@@ -1,9 +1,9 @@
 package dev.hawser.server.gateway.turns;
 
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
+import org.jspecify.annotations.Nullable;
 
 /** A session that asks for turns, with its part of the lane's room for them. */
 public final class TurnTaker {

@@ -1,7 +1,5 @@
 package dev.hawser.server.gateway.turns;
 
-import dev.hawser.server.peers.ToGroup;
-import java.util.function.Consumer;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -18,6 +16,7 @@ import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

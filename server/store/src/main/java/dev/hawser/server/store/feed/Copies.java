@@ -93,7 +93,8 @@ public final class Copies {
         } else if (isHere(ask) && ask.extent() == ToGroup.AskCopy.Extent.NOTHING) {
             long index = state.index();
             context.sendToHub(
-                    server, new ToHub.TailStart(group, ask.copy(), index, state.eras().at(index), state.last()));
+                    server,
+                    new ToHub.TailStart(group, ask.copy(), index, state.eras().at(index), state.last()));
         } else if (isHere(ask)) {
             open(new HubCopy(server, ask));
         }

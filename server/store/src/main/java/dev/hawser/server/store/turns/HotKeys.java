@@ -7,7 +7,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToLane;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

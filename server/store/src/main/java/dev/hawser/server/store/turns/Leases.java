@@ -2,9 +2,6 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +17,9 @@ final class Leases {
     /** A lease is what the process needs. For the way there and back, it is given so many usual turns on top. */
     private static final int USUAL_TURNS = 2;
 
-    private final TreeSet<Ticket> running = new TreeSet<>(
-            Comparator.<Ticket>comparingLong(ticket -> ticket.leaseEndsAtMicros).thenComparing(ticket -> ticket.seniority));
+    private final TreeSet<Ticket> running =
+            new TreeSet<>(Comparator.<Ticket>comparingLong(ticket -> ticket.leaseEndsAtMicros)
+                    .thenComparing(ticket -> ticket.seniority));
     private double usualTurnMicros;
 
     void start(Ticket ticket) {

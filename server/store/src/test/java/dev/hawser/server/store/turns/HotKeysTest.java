@@ -8,7 +8,6 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -22,9 +21,7 @@ class HotKeysTest {
         for (int turn = 0; turn < 20; turn++) {
             requestAfter(10, turn, "header");
         }
-        assertThat(requestAfter(10, 20, "header"))
-                .extracting(Claim::span)
-                .containsExactly(Key.of("header"));
+        assertThat(requestAfter(10, 20, "header")).extracting(Claim::span).containsExactly(Key.of("header"));
 
         assertThat(requestAfter(1_000, 21, "header")).isEmpty();
     }

@@ -221,7 +221,10 @@ class TurnsTest {
             assertThat(turns.keep(lane)).isEqualTo(epoch);
         }
         assertThat(turns.requestOf(waiter.id())).isEqualTo(1);
-        assertThat(granted).as("a grant may be lost, and is repeated").hasSize(11).containsOnly(holder.id());
+        assertThat(granted)
+                .as("a grant may be lost, and is repeated")
+                .hasSize(11)
+                .containsOnly(holder.id());
 
         now += Micros.ofSeconds(2);
         turns.tick();
