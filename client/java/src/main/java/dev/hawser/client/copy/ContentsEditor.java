@@ -66,6 +66,22 @@ public final class ContentsEditor {
         return reserved;
     }
 
+    /**
+     * Does the same for a log entry that another follows before the next version is made. A frame can have hundreds of entries that write
+     * the same fields of one hot object, and only the last of those need be applied.
+     */
+    public boolean applyBefore(Slice changes, Slice next) {
+        int end = changes.offset() + changes.length();
+        var earlier = new ChangeCursor();
+        var later = new ChangeCursor();
+        boolean isSuperseded = changes.length() > 0
+                && next.length() > 0
+                && earlier.moveTo(changes.array(), changes.offset(), end).end() == end
+                && later.moveTo(next.array(), next.offset(), next.offset() + next.length())
+                        .supersedes(earlier);
+        return !isSuperseded && apply(changes);
+    }
+
     /** Applies many encoded changes straight to the pages, as suits those of a copy. */
     public void applyInBulk(Slice changes) {
         base = fold().with(new SortedChanges(changes));

@@ -6,6 +6,7 @@ import dev.hawser.client.copy.ContentsEditor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
@@ -118,11 +119,15 @@ final class LiveShare {
             return 0;
         }
         long time = 0;
+        Slice last = null;
         for (ByteReader in = section.data().reader(); in.hasMore(); ) {
             time = LogEntry.readTime(in);
             invariant(stagedCatchUp || time > viewTime, "an entry at %d comes after the view at %d", time, viewTime);
-            stagedDoubts |= editor.apply(in.readSlice());
+            Slice changes = in.readSlice();
+            stagedDoubts |= last != null && editor.applyBefore(last, changes);
+            last = changes;
         }
+        stagedDoubts |= last != null && editor.apply(last);
         return time;
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.client.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +105,28 @@ class ContentsTest {
                 assertThat(pages.count(range))
                         .isEqualTo(model.subMap(range.from(), range.to()).size());
             }
+        }
+    }
+
+    @Test
+    void leavingOutSupersededEntriesChangesNoVersion() {
+        Supplier<Slice> nextEntry = () -> {
+            var out = new ByteWriter();
+            do {
+                Key key = keyOf(1 + random.nextInt(2));
+                Change change = random.nextInt(10) == 0 ? new Change.Add(key, 1) : randomChange(key, 10);
+                change.write(out);
+                model.compute(key, (unused, before) -> change.applyTo(before));
+            } while (random.nextInt(4) == 0);
+            return out.toSlice();
+        };
+        for (int frame = 0; frame < 5_000; frame++) {
+            Slice first = nextEntry.get();
+            Slice second = nextEntry.get();
+            editor.applyBefore(first, second);
+            editor.apply(second);
+
+            assertThat(editor.freeze().get(keyOf(1))).isEqualTo(model.get(keyOf(1)));
         }
     }
 

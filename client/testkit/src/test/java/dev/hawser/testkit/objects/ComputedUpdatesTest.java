@@ -104,6 +104,16 @@ class ComputedUpdatesTest extends TwoProcesses {
     }
 
     @Test
+    void aShareNeedNotBeOpen() throws Exception {
+        yard.close();
+        calls = us.remote(yard.name()).map("calls", Berthing.class);
+
+        assertThat(update(Update.add("total", 3).returning("total")).getLong("total"))
+                .isEqualTo(3);
+        assertFails(Update.add("total", Long.MAX_VALUE), ArithmeticException.class, "overflows");
+    }
+
+    @Test
     void aBodySeesItsOwnUpdatesButNotTheirResults() throws Exception {
         Update add = Update.add("total", 4).returning("total", "fee");
 

@@ -82,6 +82,18 @@ public final class ChangeCursor {
         return kind == PATCH || kind == ADD;
     }
 
+    /** Tells whether it has the same result whether or not the other change comes just before it. */
+    public boolean supersedes(ChangeCursor earlier) {
+        if (!Arrays.equals(array, keyStart, keyEnd, earlier.array, earlier.keyStart, earlier.keyEnd)) {
+            return false;
+        }
+        return !isPartial() || (kind == PATCH && earlier.kind == PATCH && Fields.namesAll(fields(), earlier.fields()));
+    }
+
+    private FieldWalk fields() {
+        return new FieldWalk().startOn(array, dataStart, end());
+    }
+
     public boolean isAdd() {
         return kind == ADD;
     }

@@ -122,8 +122,11 @@ public final class Fields {
 
     /** Tells whether the patch sets or removes every field of the object. */
     static boolean namesAll(byte[] patch, byte[] object) {
-        var named = FieldWalk.over(patch);
-        for (var field = FieldWalk.over(object); field.present; field.advance()) {
+        return namesAll(FieldWalk.over(patch), FieldWalk.over(object));
+    }
+
+    static boolean namesAll(FieldWalk named, FieldWalk field) {
+        for (; field.present; field.advance()) {
             if (!named.skipTo(field)) {
                 return false;
             }
