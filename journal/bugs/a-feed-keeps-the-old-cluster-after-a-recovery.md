@@ -8,6 +8,6 @@ Reports: a trial on real processes. Harm: wrong answer. State: fixed.
 
 **Cause.** A feed took the cluster's id once, when it was opened. Both clients did.
 
-**Fix.** It asks the connection each time.
+**Fix.** At first it asked the connection each time. Positions now name the cluster in which the history began.
 
-**Tests.** `FeedTest.aFeedThatLivesThroughARecoveryGivesPositionsOfTheNewCluster`, and the last one in `feed.test.ts`.
+**Tests.** `FeedTest.consumersGoOnFromTheirPositionsAfterRecoveriesAndAreNotYearsBehind`, and the last one in `feed.test.ts`.

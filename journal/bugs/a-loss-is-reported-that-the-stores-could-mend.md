@@ -10,6 +10,8 @@ Reports: the simulation. Harm: wrong answer. State: fixed.
 
 **Fix.** A store says so only once every store that is up has answered about each of its holes. Until then it sends an empty page at once, and the gateway goes on to the next. So a true loss is reported later, by a round of questions.
 
-**Not changed.** A new consumer that starts with the oldest does not wait, and so may start after a hole that is about to be filled. A store that cannot hear another, though the gateway can, does not wait for that one.
+A new consumer that starts with the oldest waits until one store has had those answers, or it would start after a hole that is about to be filled. Waiting for all would refuse it for the minutes in which a new disk is filled.
 
-**Test.** `FeedTest.noLossIsReportedWhileTheStoresHaveTheHistoryBetweenThem`.
+**Not changed.** A store that cannot hear another, though the gateway can, does not wait for that one.
+
+**Test.** `FeedTest.noLossIsReportedWhileTheStoresHaveTheHistoryBetweenThem` and `aNewConsumerDoesNotStartAfterAHoleThatIsAboutToBeFilled`.

@@ -1,13 +1,11 @@
 # A recovery drops the history
 
-Reports: a review. Harm: lost data. State: open.
+Reports: a review. Harm: lost data. State: fixed.
 
 **Found by** the author of the history.
 
-**Cause.** A sealed folder holds the logs and checkpoints, and not the history's files. The new cluster's history begins at its start.
+**Cause.** A sealed folder holds the logs and checkpoints, and not the history's files. The new cluster's history began at its start. `status` also showed each consumer a year behind, as cluster time leaps.
 
-**What is left to try.** Keep each store's history files when a recovery that lost nothing is installed, and write the entries of the replayed tail.
+**Fix.** The files stay in their folders, and the recovery records what it replays. Lags leave the leaps out. [The design](../history-through-recoveries.md) has the choices.
 
-**Test.** `SavedFoldersTest` demands that the consumer is told of the gap.
-
-**For users.** After any `hawser recover`, the change feed begins anew. A consumer that had not read everything gets an error, and must copy the shares afresh or accept the gap. The shares themselves lose nothing by this.
+**Test.** `FeedTest.consumersGoOnFromTheirPositionsAfterRecoveriesAndAreNotYearsBehind` and the one after it, every `Disaster`, and `SavedFoldersTest`.

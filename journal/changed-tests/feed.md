@@ -15,3 +15,8 @@
 |---|---|
 | `FeedBurstTest.aHistoryThatHangsOrHasNoRoomIsGivenUpAndCommitsGoOn` | The case without room is unchanged. A history that hangs is no longer given up, so `aHistoryThatHangsLosesNothingAndAnotherReplicaTakesTheLead` demands every commit, the same bound on the heap, and with three replicas progress in 6 s where it allowed 36. A sole replica must now wait |
 | `FeedTest.noCheckpointCutsTheLogAfterASyncOfTheHistoryHasFailed` | It is renamed, and also fails a write |
+| `FeedTest.aRecoveredClusterKnowsItsConsumersAndTellsThemThatItLacksTheEarlierHistory`, `aFeedThatLivesThroughARecoveryGivesPositionsOfTheNewCluster`, and the last in `feed.test.ts` | They demanded the gap, and the new cluster's id. Their successors demand every commit from running and restarted consumers over two recoveries, the gap after a lossy one, and that another history's positions are refused |
+| `SavedFoldersTest.aRecoveryFindsEverythingToo` | It demands the whole history where it demanded the gap |
+| `SimulatedRecovery` | Each old file must still reach the subfolder unchanged, unless it is a segment that stays in the folder |
+| `Disaster` | It also has a consumer, which must get everything after a lossless recovery, and an error after a lossy one |
+| `WireVectorsTest`, `wire-vectors.test.ts`, `ScriptedCatalog` | They supply a new field and a new method |

@@ -15,7 +15,7 @@ export class NotRetainedError extends HawserError {
     readonly oldestPosition: string,
   ) {
     super(
-      `The consumer '${consumer}' is behind the oldest history that the cluster retains, and would miss commits. ` +
+      `The consumer '${consumer}' would miss commits, which are no longer retained or were lost in a recovery. ` +
         `Copy the shares afresh, or accept the gap and go on after position ${oldestPosition}.`,
     );
   }

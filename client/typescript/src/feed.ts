@@ -4,11 +4,11 @@ import { type FeedCommit, RecordedCommit } from './feed-commit.js';
 import { Reader } from './kernel/reader.js';
 import {
   type ConsumerEntry,
+  covers,
   endOfTime,
   type HistoryPosition,
   LAST_PART,
   readPosition,
-  timeOf,
 } from './wire/history.js';
 import { hex } from './wire/id.js';
 import type { Incoming } from './wire/to-process.js';
@@ -46,13 +46,13 @@ export interface FeedConsumer {
 
 const nameOf = (cluster: bigint) => hex(BigInt.asUintN(64, cluster), 16);
 
-export const consumersIn = ({ cluster, time, consumers }: Incoming<'consumers'>): FeedConsumer[] =>
-  consumers.map(({ name, pattern, identity, position: { commit } }) => ({
+export const consumersIn = ({ history, consumers, lagsMicros }: Incoming<'consumers'>): FeedConsumer[] =>
+  consumers.map(({ name, pattern, identity, position: { commit } }, index) => ({
     name,
     pattern,
     identity,
-    position: `${nameOf(cluster)}-${commit}`,
-    lagMs: Math.max(0, time - timeOf(commit)) / 1000,
+    position: `${nameOf(history)}-${commit}`,
+    lagMs: lagsMicros[index]! / 1000,
   }));
 
 /**
@@ -62,9 +62,10 @@ export const consumersIn = ({ cluster, time, consumers }: Incoming<'consumers'>)
 export class Feed implements AsyncIterable<FeedBatch> {
   readonly #requests: Requests;
   readonly #deadlineMs: number;
-  readonly #connection: { readonly cluster: bigint };
+  /** The cluster in which the history began. */
+  readonly #cluster: string;
   readonly #consumer: ConsumerEntry;
-  readonly #presentAtOpening: string;
+  readonly #presentAtOpening: number;
   #delivered: string;
   #received: HistoryPosition;
   /** The commit within which the last page ended. */
@@ -73,24 +74,14 @@ export class Feed implements AsyncIterable<FeedBatch> {
   #isReading = false;
 
   /** @internal */
-  constructor(
-    requests: Requests,
-    connection: { readonly cluster: bigint },
-    deadlineMs: number,
-    opened: Incoming<'consumers'>,
-  ) {
+  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>) {
     this.#requests = requests;
     this.#deadlineMs = deadlineMs;
-    this.#connection = connection;
+    this.#cluster = nameOf(opened.history);
     this.#consumer = opened.consumers[0]!;
-    this.#presentAtOpening = endOfTime(opened.time);
+    this.#presentAtOpening = opened.time;
     this.#received = this.#consumer.position;
     this.#delivered = this.#received.commit;
-  }
-
-  /** It changes when the process moves over to a cluster that was recovered from its own. */
-  get #cluster(): string {
-    return nameOf(this.#connection.cluster);
   }
 
   /** The position after the last batch. */
@@ -107,10 +98,10 @@ export class Feed implements AsyncIterable<FeedBatch> {
     this.#requireNoRead();
     this.#isReading = true;
     try {
-      const [untilMs, wasCaughtUp] = [performance.now() + QUIET_MS, this.#delivered >= this.#presentAtOpening];
+      const [untilMs, wasCaughtUp] = [performance.now() + QUIET_MS, covers(this.#delivered, this.#presentAtOpening)];
       for (;;) {
         const commits = this.#take(await this.#askForPage());
-        const isCaughtUp = this.#delivered >= this.#presentAtOpening;
+        const isCaughtUp = covers(this.#delivered, this.#presentAtOpening);
         if (commits.length > 0 || isCaughtUp !== wasCaughtUp || performance.now() >= untilMs) {
           return { commits, position: this.position, isCaughtUp };
         }
@@ -160,7 +151,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
     }
     if (cluster !== this.#cluster) {
       throw new RangeError(
-        `The position is from cluster ${cluster}, and this is cluster ${this.#cluster}. A cluster that was restored or recovered has ` +
+        `The position is from cluster ${cluster}, and this is cluster ${this.#cluster}. A cluster that was restored from a backup has ` +
           'none of the earlier history. Copy the shares afresh, and go on from there.',
       );
     }
@@ -190,8 +181,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
     const isWithinCommit = through.part !== LAST_PART;
     this.#unfinished = isWithinCommit && commits.at(-1)?.place === through.commit ? commits.pop() : undefined;
     this.#received = through;
-    const whole = isWithinCommit ? endOfTime(timeOf(through.commit) - 1) : through.commit;
-    this.#delivered = [this.#delivered, whole, commits.at(-1)?.place ?? ''].sort().at(-1)!;
+    this.#delivered = isWithinCommit ? (commits.at(-1)?.place ?? this.#delivered) : through.commit;
     return commits.map((commit) => commit.finish());
   }
 }

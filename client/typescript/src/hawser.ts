@@ -208,12 +208,12 @@ export class Hawser extends Handle {
     requireSendable([consumer, pattern]);
     if (start !== 'oldest' && start !== 'now')
       throw new TypeError(`A feed starts at 'oldest' or 'now', not at '${start}'.`);
-    const { requests, connection } = this.#engine;
+    const { requests } = this.#engine;
     const opened = await requests.ask(
       { kind: 'openFeed', consumer, pattern, fromNow: start === 'now' },
       this.#deadlineMs,
     );
-    return new Feed(requests, connection, this.#deadlineMs, opened);
+    return new Feed(requests, this.#deadlineMs, opened);
   }
 
   /** Lists this identity's consumers, or for an admin all, by name. */

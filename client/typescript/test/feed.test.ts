@@ -78,14 +78,10 @@ test('a commit that fills several pages comes whole', async () => {
   expect(commits.map(({ changes }) => changes.length)).toEqual([30]);
 });
 
-test('a feed that moves over to a recovered cluster gives positions of that one', () => {
-  const connection = { cluster: 1n };
-  const opened = { cluster: 1n, time: 5, consumers: [{ position: { commit: endOfTime(5), part: LAST_PART } }] };
-  const feed = new Feed({} as Requests, connection, 1_000, opened as unknown as Incoming<'consumers'>);
-  const before = feed.position;
+test('positions name the history, which outlasts a recovery, and those of another are refused', () => {
+  const opened = { history: 1n, time: 5, consumers: [{ position: { commit: endOfTime(5), part: LAST_PART } }] };
+  const feed = new Feed({} as Requests, 1_000, opened as unknown as Incoming<'consumers'>);
 
-  connection.cluster = 2n;
-
-  expect(feed.position).toBe(`0000000000000002-${endOfTime(5)}`);
-  expect(() => feed.seek(before)).toThrow('restored or recovered');
+  expect(feed.position).toBe(`0000000000000001-${endOfTime(5)}`);
+  expect(() => feed.seek(`0000000000000002-${endOfTime(5)}`)).toThrow('restored from a backup');
 });

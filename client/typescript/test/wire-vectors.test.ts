@@ -215,9 +215,10 @@ const toProcess: ToProcess[] = [
   {
     kind: 'consumers',
     request: 2,
-    cluster: -2n,
+    history: -2n,
     time: 300,
     consumers: [{ name: 'billing', serial: 300, pattern: 'yard/*', owner: 5n, identity: 'ann', position: POSITION }],
+    lagsMicros: [299],
   },
   { kind: 'feedPage', request: 2, through: POSITION, names: new Map([[7, 'yard/A']]), records: expect.any(Uint8Array) },
   { kind: 'notRetained', request: 2, wholeAfter: 300 },

@@ -33,6 +33,9 @@ const LAST_ID = '7fffffffffffffffffffffffffffffff7fffffffffffffff';
 /** Returns what follows all the commits of a time. */
 export const endOfTime = (time: number): string => hex(time, 16) + LAST_ID;
 
+/** Tells whether it follows all the commits up to a time. The highest birth says so, and the rest of the id is then for the servers. */
+export const covers = (commit: string, time: number): boolean => commit >= endOfTime(time).slice(0, 32);
+
 const field = (commit: string, index: number) => BigInt(`0x${commit.slice(16 * index, 16 * index + 16)}`);
 
 export const timeOf = (commit: string): number => parseInt(commit.slice(0, 16), 16);

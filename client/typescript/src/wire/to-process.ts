@@ -79,7 +79,14 @@ export type ToProcess =
       range: { from: Key; to: Key };
       objects: Uint8Array;
     }
-  | { kind: 'consumers'; request: number; cluster: bigint; time: number; consumers: ConsumerEntry[] }
+  | {
+      kind: 'consumers';
+      request: number;
+      history: bigint;
+      time: number;
+      consumers: ConsumerEntry[];
+      lagsMicros: number[];
+    }
   | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
   | {
@@ -167,9 +174,10 @@ function readMessage(input: Reader): ToProcess {
       return {
         kind: 'consumers',
         request: input.varint(),
-        cluster: input.i64(),
+        history: input.i64(),
         time: input.varint(),
         consumers: input.list(readConsumer),
+        lagsMicros: input.list((lag) => lag.varint()),
       };
     case 81:
       return {

@@ -1,6 +1,7 @@
 package dev.hawser.cli.recover;
 
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -69,12 +70,13 @@ final class BuildCommand extends PrintingCommand {
     public Integer call() {
         Path path = Objects.requireNonNull(output);
         OutputFile.check(path);
-        try (var inputs = new InputFiles()) {
+        try (var inputs = new InputFiles();
+                var out = new OutputFile(path)) {
             List<SealedFolder> folders = new ArrayList<>();
             for (Path file : Objects.requireNonNull(files)) {
                 folders.add(SealedFolder.open(inputs.open(file)));
             }
-            var rebuild = new Rebuild(folders);
+            var rebuild = new Rebuild(folders, out.archive(), Micros.ofMillis(System.currentTimeMillis()));
             List<Member> members = members(rebuild.directory().layout());
             out().print(new ReportText(rebuild));
             out().flush();
@@ -82,10 +84,8 @@ final class BuildCommand extends PrintingCommand {
                 return LOSS_NOT_ACCEPTED;
             }
             long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-            try (var file = new OutputFile(path)) {
-                rebuild.write(cluster, members, replicasOf(rebuild.directory().layout()), file.archive());
-                file.publish();
-            }
+            rebuild.write(cluster, members, replicasOf(rebuild.directory().layout()));
+            out.publish();
             out().printf(
                             "%nWrote cluster %s to %s. Run 'hawser recover install' with it on each of these, and then start them all:%n",
                             Directory.nameOf(cluster), path);

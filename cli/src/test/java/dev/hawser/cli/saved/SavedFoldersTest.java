@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AccessDeniedException;
-import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
-import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -99,21 +97,9 @@ class SavedFoldersTest {
             var clients = new Clients(saved.cluster());
             transfers.putAll(saved.expected().transfers());
             saved.cluster().startAll();
-            if (saved.expected().billing() != null) {
-                acceptTheGap(clients);
-            }
             findEverything(clients, saved.expected());
+            findHistory(clients, saved.expected());
             commitMore(clients, saved.expected());
-        }
-    }
-
-    /** A recovery starts a new history, so the consumer must be told that it has missed commits. */
-    private static void acceptTheGap(Clients clients) {
-        try (Hawser planner = clients.planner()) {
-            Feed feed = Billing.feed(planner);
-            assertThatThrownBy(feed::next)
-                    .isInstanceOfSatisfying(NotRetainedException.class, gap -> feed.seek(gap.oldestPosition()));
-            feed.acknowledge(feed.next().position());
         }
     }
 

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ReadOnly;
@@ -168,6 +169,12 @@ final class ServerCatalog implements Catalog {
     public long outcomesFrom() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.provenance().outcomesFrom();
+    }
+
+    @Override
+    public Lineage lineage() {
+        Directory directory = control.copy().latest();
+        return directory == null ? new Lineage(0, List.of()) : Lineage.of(directory);
     }
 
     @Override

@@ -24,7 +24,7 @@ public record Increment(
         Slice records) {
     /** Returns the latest cluster time of which no commit comes after the position. */
     public static long wholeTimeAt(HistoryPosition position) {
-        return position.id().birth() == Long.MAX_VALUE ? position.time() : position.time() - 1;
+        return position.isEndOfTime() ? position.time() : position.time() - 1;
     }
 
     public void write(ByteWriter out) {

@@ -28,7 +28,8 @@ public final class FeedReader implements Feed {
 
     private final Feeds feeds;
     private final ConsumerEntry consumer;
-    private final HistoryPosition presentAtOpening;
+    private final Positions positions;
+    private final long presentAtOpening;
     private HistoryPosition delivered;
     private HistoryPosition received;
 
@@ -38,10 +39,11 @@ public final class FeedReader implements Feed {
     private @Nullable CompletableFuture<ToProcess> asked;
     private volatile int pageBytes = LEAST_PAGE_BYTES;
 
-    FeedReader(Feeds feeds, ConsumerEntry consumer, long time) {
+    FeedReader(Feeds feeds, ToProcess.Consumers opened) {
         this.feeds = feeds;
-        this.consumer = consumer;
-        presentAtOpening = HistoryPosition.after(time);
+        consumer = opened.consumers().get(0);
+        positions = new Positions(opened.history());
+        presentAtOpening = opened.time();
         delivered = consumer.position();
         received = delivered;
     }
@@ -49,10 +51,10 @@ public final class FeedReader implements Feed {
     @Override
     public FeedBatch next() {
         long untilMicros = feeds.loop().nowMicros() + QUIET_MICROS;
-        boolean wasCaughtUp = !presentAtOpening.isAfter(delivered);
+        boolean wasCaughtUp = delivered.covers(presentAtOpening);
         while (true) {
             FeedBatch batch = take(feeds.waiter().await(() -> askForPage(pageBytes)));
-            if (!received.equals(received.endOfCommit())) {
+            if (!received.isEndOfTime()) {
                 // The page was full. The next one travels while the application works on this.
                 var unused = askForPage(pageBytes);
             }
@@ -84,14 +86,11 @@ public final class FeedReader implements Feed {
     public FeedBatch take(ToProcess reply) {
         asked = null;
         if (reply instanceof ToProcess.NotRetained lost) {
-            String oldest = feeds.positions().format(HistoryPosition.after(lost.wholeAfter()));
+            String oldest = positions.format(HistoryPosition.after(lost.wholeAfter()));
             throw new NotRetainedException(
-                    ("The consumer '%s' is %,d s behind the oldest history that the cluster retains, and would miss commits. Copy the shares"
+                    ("The consumer '%s' would miss commits, which are no longer retained or were lost in a recovery. Copy the shares"
                                     + " afresh, or accept the gap and go on after position %s.")
-                            .formatted(
-                                    consumer.name(),
-                                    (lost.wholeAfter() - delivered.time()) / Micros.ofSeconds(1) + 1,
-                                    oldest),
+                            .formatted(consumer.name(), oldest),
                     oldest);
         }
         HistoryPage page = ((ToProcess.FeedPage) reply).page();
@@ -101,7 +100,7 @@ public final class FeedReader implements Feed {
                 finish(unfinished, commits);
             }
             if (unfinished == null) {
-                unfinished = new RecordedCommit(feeds.positions(), record);
+                unfinished = new RecordedCommit(positions, record);
             }
             unfinished.add(record, page.names());
         }
@@ -109,9 +108,10 @@ public final class FeedReader implements Feed {
         if (unfinished != null && !unfinished.end().isAfter(received)) {
             finish(unfinished, commits);
         }
-        delivered = delivered.max(
-                received.equals(received.endOfCommit()) ? received : HistoryPosition.after(received.time() - 1));
-        return new FeedBatch(Collections.unmodifiableList(commits), position(), !presentAtOpening.isAfter(delivered));
+        if (received.equals(received.endOfCommit())) {
+            delivered = received;
+        }
+        return new FeedBatch(Collections.unmodifiableList(commits), position(), delivered.covers(presentAtOpening));
     }
 
     private void finish(RecordedCommit commit, List<FeedCommit> commits) {
@@ -126,18 +126,18 @@ public final class FeedReader implements Feed {
     }
 
     public CompletableFuture<ToProcess.Consumers> acknowledgeAsync(String position) {
-        HistoryPosition parsed = feeds.positions().parse(position);
+        HistoryPosition parsed = positions.parse(position);
         return feeds.ask(number -> new ToGateway.KeepPosition(number, consumer.name(), consumer.serial(), parsed));
     }
 
     @Override
     public String position() {
-        return feeds.positions().format(delivered);
+        return positions.format(delivered);
     }
 
     @Override
     public void seek(String position) {
-        seek(feeds.positions().parse(position));
+        seek(positions.parse(position));
     }
 
     private void seek(HistoryPosition position) {

@@ -4,6 +4,7 @@ import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
 import dev.hawser.NotRetainedException;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Opens, lists and removes consumers. Any thread may call it. */
 public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster) {
@@ -40,23 +42,24 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
             throw new HawserException("A consumer's name has at most 100 characters, and its pattern 200.");
         }
         return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW))
-                .thenApply(reply -> new FeedReader(this, reply.consumers().get(0), reply.time()));
+                .thenApply(reply -> new FeedReader(this, reply));
     }
 
     public CompletableFuture<List<FeedConsumer>> list() {
         return ask(ToGateway.ListConsumers::new)
-                .thenApply(reply -> reply.consumers().stream()
-                        .map(entry -> new FeedConsumer(
-                                entry.name(),
-                                entry.pattern(),
-                                entry.identity(),
-                                new Positions(reply.cluster()).format(entry.position()),
-                                Duration.of(
-                                        Math.max(
-                                                0,
-                                                reply.time() - entry.position().time()),
-                                        ChronoUnit.MICROS)))
+                .thenApply(reply -> IntStream.range(0, reply.consumers().size())
+                        .mapToObj(index -> consumerIn(reply, index))
                         .toList());
+    }
+
+    private static FeedConsumer consumerIn(ToProcess.Consumers reply, int index) {
+        ConsumerEntry entry = reply.consumers().get(index);
+        return new FeedConsumer(
+                entry.name(),
+                entry.pattern(),
+                entry.identity(),
+                new Positions(reply.history()).format(entry.position()),
+                Duration.of(reply.lagsMicros().get(index), ChronoUnit.MICROS));
     }
 
     /** The request names the consumer's serial number, since it may be repeated after another has taken the name. */
@@ -82,19 +85,17 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
         return asker.ask(
                         number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES),
                         ToProcess.class)
-                .thenApply(reply -> {
+                .thenCompose(reply -> {
                     if (reply instanceof ToProcess.NotRetained lost) {
-                        throw new NotRetainedException(
-                                "The cluster's history does not reach back so far. See 'hawser status' for how much it keeps.",
-                                positions().format(HistoryPosition.after(lost.wholeAfter())));
+                        // Only this reply names the history, which a position needs.
+                        return ask(ToGateway.ListConsumers::new).<HistoryPage>thenApply(known -> {
+                            throw new NotRetainedException(
+                                    "The cluster's history does not reach back so far. See 'hawser status' for how much it keeps.",
+                                    new Positions(known.history()).format(HistoryPosition.after(lost.wholeAfter())));
+                        });
                     }
-                    return ((ToProcess.FeedPage) reply).page();
+                    return CompletableFuture.completedFuture(((ToProcess.FeedPage) reply).page());
                 });
-    }
-
-    /** A process moves over to a cluster that was recovered from its own, so a feed cannot keep these. */
-    Positions positions() {
-        return new Positions(cluster.getAsLong());
     }
 
     CompletableFuture<ToProcess.Consumers> ask(IntFunction<ToGateway> message) {

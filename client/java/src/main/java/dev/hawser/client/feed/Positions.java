@@ -32,7 +32,7 @@ record Positions(long cluster) {
         IntToLongFunction part = number -> HexFormat.fromHexDigitsToLong(parts.group(number));
         if (part.applyAsLong(1) != cluster) {
             throw new IllegalArgumentException(
-                    ("The position is from cluster %s, and this is cluster %s. A cluster that was restored or recovered has none of the earlier"
+                    ("The position is from cluster %s, and this is cluster %s. A cluster that was restored from a backup has none of the earlier"
                                     + " history. Copy the shares afresh, and go on from there.")
                             .formatted(parts.group(1), HEX.toHexDigits(cluster)));
         }

@@ -8,10 +8,15 @@ import dev.hawser.kernel.objects.TxId;
  * A point in the order of all records, which is a serial order of their commits. It names no group, replica or file, so it holds on any
  * server and after any move of a share.
  *
+ * <p>A cluster whose volumes were rolled back uses its lost times again. So a position at the end of a time names the last commit before it,
+ * in place of an id: the owner is that commit's time, and the origin a hash of its id. If the history no longer has that commit, the
+ * origin is -1, and the owner a time since which there was none.
+ *
  * @param part tells apart the records of one commit. It has one in each group that it writes, and more if it is large
  */
 public record HistoryPosition(long time, TxId id, long part) implements Comparable<HistoryPosition> {
-    private static final TxId LAST_ID = new TxId(Long.MAX_VALUE, -1, Long.MAX_VALUE);
+    private static final long UNKNOWN_COMMIT = -1;
+    private static final TxId LAST_ID = new TxId(Long.MAX_VALUE, UNKNOWN_COMMIT, Long.MAX_VALUE);
     private static final long LAST_PART = (1L << 52) - 1;
 
     /** It lies before every record. */
@@ -32,6 +37,45 @@ public record HistoryPosition(long time, TxId id, long part) implements Comparab
 
     public HistoryPosition endOfCommit() {
         return after(time, id);
+    }
+
+    /** Tells whether it follows all commits of its time. */
+    public boolean isEndOfTime() {
+        return id.birth() == LAST_ID.birth();
+    }
+
+    /** Tells whether it follows all commits up to that time. */
+    public boolean covers(long someTime) {
+        return time > someTime || (time == someTime && isEndOfTime());
+    }
+
+    /** Returns the same point, naming no commit before it. */
+    public HistoryPosition unnamed() {
+        return isEndOfTime() ? after(time) : this;
+    }
+
+    /**
+     * Returns the same point, naming the last commit before it.
+     *
+     * @param last the last record up to here, or else the end of a time since which there was none
+     */
+    public HistoryPosition naming(HistoryPosition last) {
+        return isEndOfTime() ? after(time, last.asName()) : this;
+    }
+
+    /** Tells whether it may be from a history with that last record, which is given as for {@link #naming}. */
+    public boolean agreesWith(HistoryPosition last) {
+        TxId named = isEndOfTime() ? id : asName();
+        if (named.origin() == UNKNOWN_COMMIT) {
+            return last.isEndOfTime() || last.time <= named.owner();
+        }
+        return last.isEndOfTime() ? named.owner() <= last.time : named.equals(last.asName());
+    }
+
+    /** Applications store positions, so this hash must never change. */
+    private TxId asName() {
+        long hash = (31 * (31 * id.origin() + id.birth()) + id.owner()) & Long.MAX_VALUE;
+        return new TxId(time, isEndOfTime() ? UNKNOWN_COMMIT : hash, LAST_ID.birth());
     }
 
     public boolean isAfter(HistoryPosition other) {

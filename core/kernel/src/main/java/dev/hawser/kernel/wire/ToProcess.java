@@ -430,11 +430,13 @@ public sealed interface ToProcess extends Message {
      *
      * @param time the present. In the answer to {@code OpenFeed}, no commit that was confirmed before that request has a later time
      */
-    record Consumers(int request, long cluster, long time, List<ConsumerEntry> consumers) implements ToProcess {
+    record Consumers(int request, long history, long time, List<ConsumerEntry> consumers, List<Long> lagsMicros)
+            implements ToProcess {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(80).writeVarint(request).writeLong(cluster).writeVarint(time);
+            out.writeByte(80).writeVarint(request).writeLong(history).writeVarint(time);
             out.writeList(consumers, ConsumerEntry::write);
+            out.writeList(lagsMicros, (Long lag, ByteWriter list) -> list.writeVarint(lag));
         }
     }
 
@@ -531,7 +533,13 @@ public sealed interface ToProcess extends Message {
             case 30 -> new Fallbacks(in.readList(ByteReader::readString));
             case 31 -> new Located(in.readInt(), in.readInt(), in.readInt(), in.readInt());
             case 32 -> new Done(in.readInt());
-            case 80 -> new Consumers(in.readInt(), in.readLong(), in.readVarint(), in.readList(ConsumerEntry::read));
+            case 80 ->
+                new Consumers(
+                        in.readInt(),
+                        in.readLong(),
+                        in.readVarint(),
+                        in.readList(ConsumerEntry::read),
+                        in.readList(ByteReader::readVarint));
             case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());

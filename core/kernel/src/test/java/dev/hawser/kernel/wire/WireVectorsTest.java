@@ -217,7 +217,7 @@ class WireVectorsTest {
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         var consumer = new ConsumerEntry("billing", 300, "yard/*", 5, "ann", POSITION);
-        messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer)));
+        messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer), List.of(299L)));
         messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));
         messages.put("notRetained", new ToProcess.NotRetained(2, 300));
         messages.put("present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200))));

@@ -40,6 +40,8 @@ public interface Catalog extends Roster {
     /** See {@link Provenance#predecessors}. */
     List<Long> predecessors();
 
+    Lineage lineage();
+
     /** See {@link Provenance#closedShares}. */
     IdRanges closedShares();
 

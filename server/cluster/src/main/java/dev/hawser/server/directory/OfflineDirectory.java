@@ -94,6 +94,7 @@ public final class OfflineDirectory implements SealedLog.Player {
         DirectoryState old = Objects.requireNonNull(state);
         Directory before = old.directory();
 
+        Lineage lineage = Lineage.of(before).recoveredAt(startTime);
         Succession succession;
         if (closedShares == null) {
             List<Long> predecessors = new ArrayList<>(List.of(before.cluster()));
@@ -101,10 +102,11 @@ public final class OfflineDirectory implements SealedLog.Player {
             succession = new Succession(
                     predecessors,
                     before.provenance().outcomesFrom(),
-                    before.provenance().closedShares());
+                    before.provenance().closedShares(),
+                    lineage);
         } else {
             succession = new Succession(
-                    List.of(), startTime, closedShares.plus(before.provenance().closedShares()));
+                    List.of(), startTime, closedShares.plus(before.provenance().closedShares()), lineage);
         }
         var founding = new Founding(
                 cluster, members, replicas, before.layout().highestGroup(), before.placement(), false, before.secret());

@@ -20,6 +20,8 @@ public record Provenance(
     /** Stands in the place of the phase, and says that a succession follows. A recovered cluster always serves. */
     private static final int RECOVERED = 3;
 
+    private static final int RECOVERED_WITH_HISTORY = 4;
+
     public Provenance(Phase phase, long backup, long startTime) {
         this(phase, backup, startTime, null);
     }
@@ -46,7 +48,11 @@ public record Provenance(
                         phase,
                         backup,
                         startTime,
-                        new Succession(succession.predecessors(), succession.outcomesFrom(), IdRanges.NONE));
+                        new Succession(
+                                succession.predecessors(),
+                                succession.outcomesFrom(),
+                                IdRanges.NONE,
+                                succession.lineage()));
     }
 
     /** How far a restore has come. */
@@ -90,7 +96,10 @@ public record Provenance(
     }
 
     void write(ByteWriter out) {
-        out.writeByte(succession == null ? phase.ordinal() : RECOVERED)
+        out.writeByte(
+                        succession == null
+                                ? phase.ordinal()
+                                : succession.lineage() == null ? RECOVERED : RECOVERED_WITH_HISTORY)
                 .writeLong(backup)
                 .writeVarint(startTime);
         if (succession != null) {
@@ -100,9 +109,13 @@ public record Provenance(
 
     static Provenance read(ByteReader in) {
         int tag = in.readByte();
-        ByteReader.require(tag >= 0 && tag <= RECOVERED, "a cluster has an unknown provenance");
-        return tag == RECOVERED
-                ? new Provenance(Phase.SERVING, in.readLong(), in.readVarint(), Succession.read(in))
+        ByteReader.require(tag >= 0 && tag <= RECOVERED_WITH_HISTORY, "a cluster has an unknown provenance");
+        return tag >= RECOVERED
+                ? new Provenance(
+                        Phase.SERVING,
+                        in.readLong(),
+                        in.readVarint(),
+                        Succession.read(in, tag == RECOVERED_WITH_HISTORY))
                 : new Provenance(Phase.values()[tag], in.readLong(), in.readVarint());
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.server.shares.IdRanges;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a recovered cluster has taken over.
@@ -11,14 +12,26 @@ import java.util.List;
  * @param predecessors the clusters that it succeeds without any loss, the latest first. None of them can commit again
  * @param outcomesFrom see {@link Provenance#outcomesFrom}
  * @param closedShares see {@link Provenance#closedShares}
+ * @param lineage null if the release that recovered it began a new history
  */
-public record Succession(List<Long> predecessors, long outcomesFrom, IdRanges closedShares) {
+public record Succession(
+        List<Long> predecessors,
+        long outcomesFrom,
+        IdRanges closedShares,
+        @Nullable Lineage lineage) {
     void write(ByteWriter out) {
         out.writeList(predecessors, (Long cluster, ByteWriter list) -> list.writeLong(cluster));
         closedShares.write(out.writeVarint(outcomesFrom));
+        if (lineage != null) {
+            lineage.write(out);
+        }
     }
 
-    static Succession read(ByteReader in) {
-        return new Succession(in.readList(ByteReader::readLong), in.readVarint(), IdRanges.read(in));
+    static Succession read(ByteReader in, boolean hasLineage) {
+        return new Succession(
+                in.readList(ByteReader::readLong),
+                in.readVarint(),
+                IdRanges.read(in),
+                hasLineage ? Lineage.read(in) : null);
     }
 }

@@ -40,14 +40,17 @@ public sealed interface ToHistory extends Message {
      *
      * @param expectedGroups if the group is the first, none beyond this number has a commit within the page
      * @param endTime the last time of a retired group, and otherwise the highest of all
+     * @param trail the last record before the page, or the floor of the history. Then come all within it, of any share, in order
      */
-    record Page(long request, int expectedGroups, long endTime, HistoryPage page) implements ToHistory {
+    record Page(long request, int expectedGroups, long endTime, HistoryPage page, List<HistoryPosition> trail)
+            implements ToHistory {
         @Override
         public void write(ByteWriter out) {
             page.write(out.writeByte(2)
                     .writeLong(request)
                     .writeVarint(expectedGroups)
                     .writeVarint(endTime));
+            out.writeList(trail, HistoryPosition::write);
         }
     }
 
@@ -123,7 +126,13 @@ public sealed interface ToHistory extends Message {
                         in.readString(),
                         HistoryPosition.read(in),
                         in.readInt());
-            case 2 -> new Page(in.readLong(), in.readInt(), in.readVarint(), HistoryPage.read(in));
+            case 2 ->
+                new Page(
+                        in.readLong(),
+                        in.readInt(),
+                        in.readVarint(),
+                        HistoryPage.read(in),
+                        in.readList(HistoryPosition::read));
             case 3 -> new Lacking(in.readLong(), in.readVarint());
             case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
             case 90 -> new Extracted(in.readLong(), Bookmark.read(in), in.readInt(), Extract.read(in));

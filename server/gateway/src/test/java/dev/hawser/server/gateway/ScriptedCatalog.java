@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
@@ -89,6 +90,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public ReadOnly readOnly() {
         return ReadOnly.NEVER;
+    }
+
+    @Override
+    public Lineage lineage() {
+        return new Lineage(cluster(), List.of());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.hawser.server.recovery;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.offline.Archive;
@@ -8,6 +7,7 @@ import dev.hawser.server.FolderMemory;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.OfflineDirectory;
@@ -15,12 +15,15 @@ import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.shares.IdRanges;
+import dev.hawser.server.store.history.CarriedHistory;
+import dev.hawser.server.store.history.OfflineHistory;
 import dev.hawser.server.store.safety.OfflineGroup;
 import dev.hawser.server.store.safety.OfflineShares;
 import dev.hawser.server.store.safety.OfflineVotes;
 import dev.hawser.server.store.safety.OfflineVotes.Dropped;
 import dev.hawser.server.store.safety.OfflineVotes.Unshared;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,15 +35,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The whole state of a cluster, as far as its sealed folders have it, in memory. It knows what may be lost before anything is written. */
+/** The whole state of a cluster, as far as its sealed folders have it, in memory. It knows what may be lost before its file is finished. */
 public final class Rebuild {
-    /**
-     * How far the new cluster's time starts beyond the last that the folders know. Old servers that were not sealed may run on, and an id
-     * that is born there must not pass for one whose outcome the new cluster would know.
-     */
-    public static final long LEAP_MICROS = Micros.ofSeconds(365 * 24 * 3_600);
-
     private final List<SealedFolder> folders;
     private final OfflineDirectory directory = new OfflineDirectory();
     private final NavigableMap<Integer, OfflineGroup> groups = new TreeMap<>();
@@ -50,27 +48,48 @@ public final class Rebuild {
 
     private final List<Survivors> survivors = new ArrayList<>();
     private final NavigableMap<Integer, List<String>> doubts = new TreeMap<>();
-    private final long lastTime;
-    private final Losses losses;
+    private final Archive into;
+    private final Archive.Writer writer;
+    private final long historySection;
+    private long lastTime;
+    private @Nullable Losses losses;
 
-    /** Replays each group's best log, and makes the groups agree. */
-    public Rebuild(List<SealedFolder> folders) throws IOException {
+    /** Replays each group's best log, and makes the groups agree. The history of that goes into the empty file, which {@link #write} finishes. */
+    public Rebuild(List<SealedFolder> folders, Archive into, long timeOfDayMicros) throws IOException {
         this.folders = folders;
+        this.into = into;
         requireOneCluster();
+        writer = into.begin(RecoveredCluster.KIND);
         replayDirectory();
+        try {
+            historySection = writer.add(pieces -> rebuildGroups(new OfflineHistory(pieces, timeOfDayMicros)));
+        } catch (UncheckedIOException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    private void rebuildGroups(OfflineHistory history) throws IOException {
         for (GroupEntry entry : directory.directory().layout().groups()) {
             if (entry.number() != Directory.GROUP) {
-                replay(entry);
+                replay(entry, history);
             }
         }
         lastTime = findLastTime();
-        groups.values().forEach(group -> group.leapTo(lastTime + LEAP_MICROS));
+        groups.values().forEach(group -> group.leapTo(lastTime + Lineage.LEAP_MICROS));
         losses = reconcile();
+        if (!losses.isEmpty()) {
+            long end = groups.values().stream()
+                    .mapToLong(OfflineGroup::highestTime)
+                    .max()
+                    .orElseThrow();
+            groups.values().forEach(group -> group.leaveGapAfter(end));
+        }
         withRetired().values().forEach(group -> group.begin(directory().layout().highestGroup()));
+        history.flush();
     }
 
     public Losses losses() {
-        return losses;
+        return Objects.requireNonNull(losses);
     }
 
     /** Returns the old cluster's directory, with the shares that remain. */
@@ -93,34 +112,47 @@ public final class Rebuild {
     }
 
     /**
-     * Writes the new cluster into an empty file, whatever is lost.
+     * Writes the new cluster, whatever is lost.
      *
      * @param cluster a random number other than 0
      * @throws IllegalArgumentException if the servers are too few for the replicas
      */
-    public RecoveredCluster write(long cluster, List<Member> members, int replicas, Archive into) throws IOException {
-        IdRanges closed = losses.isEmpty()
+    public RecoveredCluster write(long cluster, List<Member> members, int replicas) throws IOException {
+        IdRanges closed = losses().isEmpty()
                 ? null
                 : IdRanges.of(
-                        losses.closed().stream().map(ShareEntry::id).sorted().toList());
+                        losses().closed().stream().map(ShareEntry::id).sorted().toList());
         DirectoryState first =
-                directory.successor(cluster, members, replicas, this::startOf, lastTime + LEAP_MICROS, closed);
-        List<Archive.Source> checkpoints = new ArrayList<>();
-        checkpoints.add(sink -> sink.accept(OfflineDirectory.checkpointOf(first)));
+                directory.successor(cluster, members, replicas, this::startOf, lastTime + Lineage.LEAP_MICROS, closed);
+        List<Long> sections = new ArrayList<>();
+        sections.add(writer.add(sink -> sink.accept(OfflineDirectory.checkpointOf(first))));
         for (int number = 1; number <= directory().layout().highestGroup(); number++) {
             OfflineGroup group = groups.get(number);
             if (group == null) {
-                checkpoints.add(sink -> {});
+                sections.add(writer.add(sink -> {}));
                 continue;
             }
-            checkpoints.add(sink -> {
+            sections.add(writer.add(sink -> {
                 StateMachine.Checkpoint checkpoint = group.checkpoint();
                 for (byte[] chunk = checkpoint.nextChunk(); chunk != null; chunk = checkpoint.nextChunk()) {
                     sink.accept(chunk);
                 }
-            });
+            }));
         }
-        return RecoveredCluster.write(into, directory().cluster(), sources(), first.directory(), checkpoints);
+        List<CarriedHistory.Kept> kept = new ArrayList<>();
+        withRetired()
+                .forEach((number, group) ->
+                        kept.add(new CarriedHistory.Kept(number, group.recordedAfter(), keepersOf(number))));
+        var recovered = new RecoveredCluster(
+                into, directory().cluster(), sources(), first.directory(), sections, historySection, kept);
+        writer.finish(recovered.manifest());
+        return recovered;
+    }
+
+    /** If a group may have lost commits, only the store with the best log is sure to have the history that led to that. */
+    private List<Integer> keepersOf(int number) {
+        int holder = retired.containsKey(number) ? Merges.SURVIVOR : number;
+        return doubts.containsKey(holder) ? List.of(survivors.get(holder).source()) : sources();
     }
 
     /** Terms and indexes go on from the old log's, so that what clients and witnesses know of it stays true. */
@@ -176,7 +208,7 @@ public final class Rebuild {
         }
     }
 
-    private void replay(GroupEntry entry) throws IOException {
+    private void replay(GroupEntry entry, OfflineHistory history) throws IOException {
         int number = entry.number();
         var replicas = new Survivors(number, folders);
         survivors.add(replicas);
@@ -190,7 +222,7 @@ public final class Rebuild {
             directory.revive(number);
             doubt(Merges.SURVIVOR, List.of("It lacks groups that were merged into it."));
         }
-        var group = new OfflineGroup(number, entry.bornAfter(), replicas.committedIndex());
+        var group = new OfflineGroup(number, entry.bornAfter(), replicas.committedIndex(), history);
         groups.put(number, group);
         replicas.replay(group);
         retired.putAll(group.keepRetiredGroups(directory().layout()::isRetired));

@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
+import dev.hawser.server.store.history.CarriedHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +22,18 @@ import java.util.Objects;
  * @param predecessor the cluster that it was recovered from
  * @param sources the servers whose sealed folders it was built from
  * @param sections where each group's checkpoint is, by number
+ * @param historySection where the history of the replayed logs is
+ * @param kept how much of the earlier history stays in which folders
  */
 public record RecoveredCluster(
-        Archive archive, long predecessor, List<Integer> sources, Directory directory, List<Long> sections) {
-    private static final String KIND = "recovered cluster of Hawser, format 1";
+        Archive archive,
+        long predecessor,
+        List<Integer> sources,
+        Directory directory,
+        List<Long> sections,
+        long historySection,
+        List<CarriedHistory.Kept> kept) {
+    static final String KIND = "recovered cluster of Hawser, format 2";
 
     /** Keeps the files of a sealed folder elsewhere. */
     public interface Attic {
@@ -32,23 +41,13 @@ public record RecoveredCluster(
         void moveIn(FolderLabel owner, List<String> names) throws IOException;
     }
 
-    static RecoveredCluster write(
-            Archive into,
-            long predecessor,
-            List<Integer> sources,
-            Directory directory,
-            List<Archive.Source> checkpoints)
-            throws IOException {
-        Archive.Writer writer = into.begin(KIND);
-        List<Long> sections = new ArrayList<>();
-        for (Archive.Source checkpoint : checkpoints) {
-            sections.add(writer.add(checkpoint));
-        }
-        var manifest = new ByteWriter().writeLong(predecessor).writeInts(sources);
-        directory.write(manifest);
-        writer.finish(manifest.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section))
-                .toArray());
-        return new RecoveredCluster(into, predecessor, sources, directory, sections);
+    byte[] manifest() {
+        var out = new ByteWriter().writeLong(predecessor).writeInts(sources);
+        directory.write(out);
+        out.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section));
+        return out.writeVarint(historySection)
+                .writeList(kept, CarriedHistory.Kept::write)
+                .toArray();
     }
 
     public static RecoveredCluster open(Archive archive) throws IOException {
@@ -59,7 +58,9 @@ public record RecoveredCluster(
                         in.readLong(),
                         in.readList(ByteReader::readInt),
                         Directory.read(in),
-                        in.readList(ByteReader::readVarint)));
+                        in.readList(ByteReader::readVarint),
+                        in.readVarint(),
+                        in.readList(CarriedHistory.Kept::read)));
     }
 
     /**
@@ -100,7 +101,8 @@ public record RecoveredCluster(
             disk.open(FolderLabel.INSTALLING).close();
         }
         disk.syncFolder();
-        clear(disk, attic);
+        var history = new CarriedHistory(disk);
+        clear(disk, attic, history);
         new DirectoryFile(disk).save(directory);
         List<Seed> seeds = directory.layout().groups().stream()
                 .filter(group -> group.founders().contains(server))
@@ -110,6 +112,8 @@ public record RecoveredCluster(
         if (!seeds.isEmpty()) {
             Seed.plant(disk, seeds);
         }
+        history.complete(
+                archive.section(historySection), seeds.stream().map(Seed::group).toList());
         disk.open(new FolderLabel(directory.cluster(), server).name()).close();
         disk.syncFolder();
         disk.delete(FolderLabel.INSTALLING);
@@ -137,11 +141,12 @@ public record RecoveredCluster(
     }
 
     /** The sealed label leaves last. So while it is there all files are old, and without it all are left from an interrupted run. */
-    private static void clear(Disk disk, Attic attic) throws IOException {
+    private void clear(Disk disk, Attic attic, CarriedHistory history) throws IOException {
         FolderLabel old = FolderLabel.readSealed(disk);
         List<String> names = new ArrayList<>(disk.list());
         names.remove(FolderLabel.INSTALLING);
         if (old != null) {
+            names.removeAll(history.select(old.server(), kept));
             names.remove(old.sealedName());
             names.add(old.sealedName());
             attic.moveIn(old, names);

@@ -11,6 +11,7 @@ import dev.hawser.simulation.faults.Mover;
 import dev.hawser.simulation.faults.Nemesis;
 import dev.hawser.simulation.faults.Operator;
 import dev.hawser.simulation.workload.Crowd;
+import dev.hawser.simulation.workload.FeedAudit;
 import dev.hawser.simulation.workload.Mix;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -53,8 +54,11 @@ public final class Disaster {
     public @Nullable Losses play() {
         boolean isMinorityLost = dice.chance(0.25);
         var churn = new ShareChurn(cluster, dice.fork());
+        var feed = new FeedAudit(cluster, new Dice(timeline.nowMicros()));
+        feed.follow();
         boolean sharesMove = runUntilSealed(isMinorityLost);
         churn.stop();
+        feed.stop();
         Rebuild rebuild = recovery.build();
         if (rebuild == null) {
             Violation.require(!isMinorityLost, () -> "a majority of the folders is refused");
@@ -77,9 +81,11 @@ public final class Disaster {
             crowd.stop();
             new Recovery(stage).play(crowd.clients());
             churn.check();
+            feed.judge(stage.audit());
             stage.audit().judge();
         } else {
             new LossCheck(stage, losses, sharesMove).play();
+            feed.requireNewsOfALoss();
         }
         return losses;
     }

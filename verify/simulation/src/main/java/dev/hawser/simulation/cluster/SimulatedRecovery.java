@@ -2,6 +2,7 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.server.recovery.RecoveredCluster;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of {@code hawser recover}, on the simulated disks. The power often fails during a step, which is then repeated. */
@@ -74,7 +76,9 @@ public final class SimulatedRecovery {
             for (Archive archive : sealed) {
                 folders.add(SealedFolder.open(archive));
             }
-            return folders.stream().allMatch(folder -> folder.directory() == null) ? null : new Rebuild(folders);
+            return folders.stream().allMatch(folder -> folder.directory() == null)
+                    ? null
+                    : new Rebuild(folders, newFile(), cluster.timeline().nowMicros());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -84,16 +88,15 @@ public final class SimulatedRecovery {
     public void install(Rebuild rebuild, List<SimulatedServer> servers) {
         try {
             long id = rebuild.directory().cluster() + 1;
-            Archive file = newFile();
-            rebuild.write(
-                    id,
-                    servers.stream().map(SimulatedServer::member).toList(),
-                    cluster.shape().replicas(),
-                    file);
+            Archive file = rebuild.write(
+                            id,
+                            servers.stream().map(SimulatedServer::member).toList(),
+                            cluster.shape().replicas())
+                    .archive();
             for (SimulatedServer server : servers) {
                 install(RecoveredCluster.open(file), server);
             }
-            cluster.goOnAs(id, servers, Rebuild.LEAP_MICROS);
+            cluster.goOnAs(id, servers, Lineage.LEAP_MICROS);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -113,9 +116,17 @@ public final class SimulatedRecovery {
                         disk.delete(name);
                     }
                 }));
-        Violation.require(
-                attic.equals(contents.getOrDefault(server.id(), Map.of())),
-                () -> "the old files of " + server + " have changed");
+        Map<String, ByteBuffer> old = contents.getOrDefault(server.id(), Map.of());
+        Disk folder = server.disk().mount(newProcess());
+        for (String name : folder.list()) {
+            // History stays in the folder, where a segment may have been finished.
+            if (name.startsWith("history-")) {
+                Stream.of(name, name + ".open")
+                        .filter(old::containsKey)
+                        .forEach(was -> attic.putIfAbsent(was, old.get(was)));
+            }
+        }
+        Violation.require(attic.equals(old), () -> "the old files of " + server + " have changed");
     }
 
     private void persist(SimulatedDisk disk, int mostChanges, Step step) throws IOException {

@@ -12,6 +12,7 @@ import dev.hawser.checker.history.Fate;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.world.Dice;
@@ -59,7 +60,7 @@ public final class FeedAudit {
     public void follow() {
         SimulatedClient run = start("audit");
         cluster.timeline().after(dice.scaled(Micros.ofMillis(200), Micros.ofSeconds(6)), () -> {
-            if (run.equals(client)) {
+            if (run.equals(client) && !cluster.gateways().isEmpty()) {
                 follow();
             }
         });
@@ -93,6 +94,31 @@ public final class FeedAudit {
                 () -> "the feed lacks the deletion of a share");
         stop();
         return List.copyOf(byPosition.values());
+    }
+
+    /** Reads on from its position, in a cluster that was recovered with a loss. It must get an error before it catches up. */
+    public void requireNewsOfALoss() {
+        if (reached.isEmpty()) {
+            return;
+        }
+        SimulatedClient run = cluster.newClient(0);
+        FeedReader feed = cluster.await(
+                run.hawser().feeds().open("told", "*", Feed.Start.NOW), CATCH_UP_MICROS, "the feed opens");
+        feed.seek(reached);
+        var told = new CompletableFuture<Void>();
+        run.loop().execute(() -> readUntilTold(run, feed, told));
+        cluster.await(told, CATCH_UP_MICROS, "the feed tells of the loss");
+    }
+
+    private static void readUntilTold(SimulatedClient run, FeedReader feed, CompletableFuture<Void> told) {
+        run.when(feed.askForPage(HistoryPage.MAX_BYTES), (page, failure) -> {
+            if (page instanceof ToProcess.NotRetained || String.valueOf(failure).contains("this cluster has lost")) {
+                told.complete(null);
+            } else {
+                Violation.require(page == null || !feed.take(page).isCaughtUp(), () -> "the feed has passed a loss");
+                run.loop().execute(() -> readUntilTold(run, feed, told));
+            }
+        });
     }
 
     private SimulatedClient start(String name) {

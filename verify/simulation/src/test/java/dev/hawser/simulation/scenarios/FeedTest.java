@@ -28,8 +28,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer misses nothing that is retained, and is told of all that is not. */
@@ -153,13 +155,7 @@ class FeedTest {
         Runnable decide = story.loseBallotsOf("share1");
         story.startAppending(story.connect(), story.newLists(List.of("share0", "share1")));
         story.passMillis(3_000);
-        Runnable fetch = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Blocks);
-        for (SimulatedServer store : story.cluster.stores()) {
-            store.kill();
-            write(client, 150, 2_000);
-            store.start();
-            story.cluster.awaitReady();
-        }
+        Runnable fetch = leaveAHoleInEachStore(client);
         decide.run();
         story.passMillis(3_000);
         fetch.run();
@@ -264,39 +260,114 @@ class FeedTest {
         assertThat(next(later).commits()).hasSize(2);
     }
 
-    @Test
-    void aRecoveredClusterKnowsItsConsumersAndTellsThemThatItLacksTheEarlierHistory() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 150})
+    void consumersGoOnFromTheirPositionsAfterRecoveriesAndAreNotYearsBehind(int commits) {
         SimulatedClient client = story.connect();
-        String position = open(client, "billing").position();
-        write(client, 3, 10);
-        client.process().kill();
-        recover();
-
-        SimulatedClient successor = story.connect();
-        write(successor, 2, 10);
+        FeedReader running = open(client, "billing");
+        write(client, 1, 10);
         story.passMillis(500);
-        FeedReader feed = open(successor, "billing");
-        assertThatThrownBy(() -> feed.seek(position)).hasMessageContaining("restored or recovered");
-        feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
-                .oldestPosition());
-        assertThat(next(feed).commits()).hasSize(2);
+        String stored = next(running).position();
+        for (int round = 0; round < 2; round++) {
+            write(client, commits, 2_000);
+            recover(2);
+            story.passMillis(10_000);
+        }
+
+        assertThat(story.cluster.status().problems()).isEmpty();
+        assertThat(story.cluster.status().history().consumers())
+                .singleElement()
+                .satisfies(
+                        consumer -> assertThat(consumer.lagMicros() / 1_000_000).isBetween(20L, 100L));
+        assertThat(story.await(client.hawser().feeds().list()).get(0).lag().toSeconds())
+                .isBetween(15L, 100L);
+        assertThat(pages(running, 2)).hasSize(2 * commits);
+        assertThat(running.position()).isGreaterThan(stored);
+        FeedReader restarted = open(story.connect(), "billing");
+        restarted.seek(stored);
+        assertThat(pages(restarted, 2)).hasSize(2 * commits);
+        restarted.seek(running.position());
+        assertThat(next(restarted).commits()).isEmpty();
+        assertThat(judge()).hasSize(1 + 2 * commits);
     }
 
     @Test
-    void aFeedThatLivesThroughARecoveryGivesPositionsOfTheNewCluster() {
+    void afterALossyRecoveryAConsumerGetsWhatSurvivedAndIsThenToldOfTheLoss() {
         SimulatedClient client = story.connect();
-        FeedReader feed = open(client, "billing");
-        recover();
-        story.passMillis(10_000);
-        feed.seek(catchThrowableOfType(NotRetainedException.class, () -> next(feed))
-                .oldestPosition());
+        open(client, "behind");
+        write(client, 150, 2_000);
+        story.passMillis(2_000);
+        story.cluster.server(1).kill();
+        story.passMillis(3_000);
         write(client, 2, 10);
         story.passMillis(500);
-        String stored = next(feed).commits().get(0).position();
+        String beyond = next(open(client, "ahead")).position();
+        client.process().kill();
+        recover(1);
+        story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
+        SimulatedClient successor = story.connect();
+        write(successor, 3, 10);
+        story.passMillis(500);
 
-        FeedReader restarted = open(story.connect(), "billing");
-        restarted.seek(stored);
-        assertThat(next(restarted).commits()).hasSize(1);
+        FeedReader ahead = open(successor, "ahead");
+        ahead.seek(beyond);
+        assertThatThrownBy(() -> next(ahead)).hasStackTraceContaining("a history that this cluster has lost");
+        FeedReader behind = open(successor, "behind");
+        assertThat(next(behind).commits()).hasSize(150);
+        behind.seek(catchThrowableOfType(NotRetainedException.class, () -> next(behind))
+                .oldestPosition());
+        assertThat(next(behind).commits()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 2", "1, 0, 2", "1, 2, 0", "2, 2, 2", "2, 0, 2"})
+    void aPositionIsRefusedIfTheCommitsBeforeItHaveChangedInARollback(int groups, int lost, int made) {
+        story = new Scenario(3, 3, groups);
+        SimulatedClient client = story.connect();
+        FeedReader feed = open(client, "billing");
+        write(client, 1, 10);
+        story.passMillis(2_000);
+        String sound = next(feed).position();
+        story.passMillis(2_000);
+        List<SimulatedDisk> snapshots = story.cluster.servers().stream()
+                .map(server -> server.disk().copy())
+                .toList();
+        story.passMillis(20_000);
+        write(client, lost, 10);
+        story.passMillis(2_000);
+        FeedBatch gone = next(feed);
+        client.process().kill();
+        story.cluster.servers().forEach(server -> server.swapDisk(snapshots.get(server.id() - 1)));
+        story.passMillis(1_000);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+        SimulatedClient later = story.connect();
+        write(later, made, 10);
+        story.passMillis(30_000);
+
+        FeedReader resumed = open(later, "billing");
+        assertThat(Stream.concat(gone.commits().stream().map(FeedCommit::position), Stream.of(gone.position())))
+                .hasSize(lost + 1)
+                .allSatisfy(position -> {
+                    resumed.seek(position);
+                    assertThatThrownBy(() -> next(resumed))
+                            .hasStackTraceContaining("a history that this cluster has lost");
+                });
+        resumed.seek(sound);
+        assertThat(next(resumed).commits()).hasSize(made);
+    }
+
+    @Test
+    void aNewConsumerDoesNotStartAfterAHoleThatIsAboutToBeFilled() {
+        SimulatedClient client = story.connect();
+        Runnable fetch = leaveAHoleInEachStore(client);
+        var opening = client.hawser().feeds().open("billing", "share*", Feed.Start.OLDEST);
+        story.passMillis(500);
+        fetch.run();
+        story.passMillis(60_000);
+
+        FeedReader feed = opening.isCompletedExceptionally() ? open(client, "billing") : story.await(opening);
+        assertThat(pages(feed, 4)).hasSize(450);
     }
 
     @Test
@@ -365,10 +436,24 @@ class FeedTest {
         }
     }
 
-    private void recover() {
+    /** Returns what lets the stores fill them. */
+    private Runnable leaveAHoleInEachStore(SimulatedClient client) {
+        Runnable fetch = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Blocks);
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.kill();
+            write(client, 150, 2_000);
+            store.start();
+            story.cluster.awaitReady();
+        }
+        return fetch;
+    }
+
+    /** The first few servers' disks survive. */
+    private void recover(int survivors) {
         List<SimulatedServer> servers = story.cluster.servers();
         var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
-        servers.forEach(recovery::seal);
+        servers.subList(0, survivors).forEach(recovery::seal);
+        servers.stream().skip(survivors).forEach(lost -> lost.swapDisk(new SimulatedDisk(new Dice(1))));
         recovery.install(Objects.requireNonNull(recovery.build()), servers);
         story.cluster.servers().forEach(SimulatedServer::start);
         story.cluster.awaitReady();
@@ -389,6 +474,13 @@ class FeedTest {
 
     private FeedBatch next(FeedReader feed) {
         return feed.take(story.await(feed.askForPage(HistoryPage.MAX_BYTES)));
+    }
+
+    private List<FeedCommit> pages(FeedReader feed, int count) {
+        return Stream.generate(() -> next(feed))
+                .limit(count)
+                .flatMap(batch -> batch.commits().stream())
+                .toList();
     }
 
     private List<FeedCommit> judge() {

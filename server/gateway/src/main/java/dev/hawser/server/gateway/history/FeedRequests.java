@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.NamePatterns;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -112,7 +113,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
 
     private @Nullable Problem problemWithPosition(HistoryPosition position) {
         return exchange.routes.isImpossible(position.time())
-                ? new Problem(Problem.Code.INVALID, "the position lies in this cluster's future")
+                ? new Problem(Problem.Code.INVALID, Pages.IN_THE_FUTURE)
                 : null;
     }
 
@@ -168,7 +169,11 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
 
     private void reply(ToGateway.FeedRequest request, long time, List<ConsumerEntry> found) {
         if (found.stream().allMatch(this::mayUse)) {
-            answer.accept(new ToProcess.Consumers(request.request(), exchange.catalog.cluster(), time, found));
+            Lineage lineage = exchange.catalog.lineage();
+            List<Long> lags = found.stream()
+                    .map(consumer -> lineage.microsBetween(consumer.position().time(), time))
+                    .toList();
+            answer.accept(new ToProcess.Consumers(request.request(), lineage.history(), time, found, lags));
         } else {
             fail(
                     Problem.Code.FORBIDDEN,

@@ -67,12 +67,15 @@ final class GroupRead implements Exchange.Question {
             lacking.put(store, Long.MAX_VALUE);
         } else if (reply instanceof ToHistory.Lacking lacks) {
             lacking.put(store, lacks.wholeAfter());
+        } else if (read.pattern().isEmpty() && wholeAfter() < Long.MAX_VALUE) {
+            // This store is still fetching. Another has finished that, and so has all there is.
+            lacking.put(store, Long.MAX_VALUE);
         }
         // A consumer is told of a loss only on the word of every store. A new one, which has no pattern to read yet,
         // takes what there is.
         boolean isFinal = lacking.keySet().containsAll(sources())
                 && (read.pattern().isEmpty() || unheard().isEmpty());
-        long wholeAfter = lacking.values().stream().reduce(Long.MAX_VALUE, Math::min);
+        long wholeAfter = wholeAfter();
         if (isFinal && wholeAfter == Long.MAX_VALUE) {
             fail("no store has any history of group %d. Check that 'history.size' is not 0m".formatted(group));
         } else if (isFinal) {
@@ -81,8 +84,16 @@ final class GroupRead implements Exchange.Question {
         return isFinal;
     }
 
+    private long wholeAfter() {
+        return lacking.values().stream().reduce(Long.MAX_VALUE, Math::min);
+    }
+
     @Override
     public void giveUp() {
+        if (read.after().time() > exchange.routes.clock().now()) {
+            fail(Pages.IN_THE_FUTURE);
+            return;
+        }
         List<Integer> unheard = unheard();
         fail(
                 unheard.containsAll(holders())

@@ -27,6 +27,11 @@ import java.util.stream.IntStream;
  * all later ones above the page.
  */
 final class Pages {
+    private static final String ADVICE =
+            "Its volumes may have been rolled back, or a recovery has lost commits. Copy the shares afresh, or seek to an earlier position";
+
+    static final String IN_THE_FUTURE = "the position lies in this cluster's future. " + ADVICE;
+
     private Pages() {}
 
     /** Answers with {@code FeedPage} or {@code NotRetained}. */
@@ -35,8 +40,12 @@ final class Pages {
                 .filter(group -> read.after().time() <= exchange.endTimes.getOrDefault(group, Long.MAX_VALUE))
                 .boxed()
                 .toList();
+        // The groups that are not asked may have commits up to here.
+        HistoryPosition unasked = HistoryPosition.after(exchange.endTimes.values().stream()
+                .filter(end -> end < read.after().time())
+                .reduce(0L, Math::max));
         int maxBytes = Math.min(read.maxBytes(), HistoryPage.MAX_BYTES);
-        var ofEach = new ToGateway.ReadFeed(0, read.pattern(), read.after(), maxBytes / groups.size());
+        var ofEach = new ToGateway.ReadFeed(0, read.pattern(), read.after().unnamed(), maxBytes / groups.size());
         Exchange.<ToHistory>askEach(
                 groups,
                 (group, result) -> exchange.ask(new GroupRead(exchange, ofEach, group, layout, result)),
@@ -54,9 +63,18 @@ final class Pages {
                         answer.accept(new ToProcess.NotRetained(read.request(), wholeAfter));
                         return;
                     }
+                    if (!read.after().agreesWith(lastUpTo(read.after(), pages).max(unasked))) {
+                        answer.fail(new Problem(
+                                Problem.Code.INVALID,
+                                "the position is from a history that this cluster has lost. " + ADVICE));
+                        return;
+                    }
+                    HistoryPage all =
+                            merge(pages.stream().map(ToHistory.Page::page).toList(), maxBytes);
+                    HistoryPosition through =
+                            all.through().naming(lastUpTo(all.through(), pages).max(unasked));
                     var reply = new ToProcess.FeedPage(
-                            read.request(),
-                            merge(pages.stream().map(ToHistory.Page::page).toList(), maxBytes));
+                            read.request(), new HistoryPage(through, all.names(), all.records()));
                     if (pages.get(0).expectedGroups() <= layout.highestGroup()) {
                         answer.accept(reply);
                         return;
@@ -72,6 +90,14 @@ final class Pages {
                                 }
                             }));
                 }));
+    }
+
+    private static HistoryPosition lastUpTo(HistoryPosition position, List<ToHistory.Page> pages) {
+        HistoryPosition end = position.unnamed();
+        return pages.stream()
+                .flatMap(page -> page.trail().stream())
+                .filter(record -> !record.isAfter(end))
+                .reduce(HistoryPosition.START, HistoryPosition::max);
     }
 
     private static HistoryPage merge(List<HistoryPage> pages, int maxBytes) {

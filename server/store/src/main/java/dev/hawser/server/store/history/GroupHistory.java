@@ -62,14 +62,26 @@ final class GroupHistory {
         this.settings = settings;
     }
 
-    /** Takes the files of an earlier run, in the order of their names. A crash can bring back one that was deleted and replaced. */
-    void load(String name) throws IOException {
+    /**
+     * Takes the files of an earlier run, in the order of their names. It returns false for one that overlaps those before, as a crash can
+     * bring back a file that was deleted and replaced.
+     */
+    boolean load(String name) throws IOException {
         Segment segment = Segment.load(disk, name);
-        if (segment == null || segment.summary().after() < writtenThrough()) {
+        if (segment == null) {
             disk.delete(name);
-        } else {
-            segments.put(segment.summary().after(), segment);
+            return true;
         }
+        long after = segment.summary().after();
+        if (after < writtenThrough()) {
+            // A damaged file still claims all that it had, and this one may hold what was fetched for it.
+            salvage(segments.lastEntry().getValue());
+        }
+        boolean fits = after >= writtenThrough();
+        if (fits) {
+            segments.put(after, segment);
+        }
+        return fits;
     }
 
     Collection<Segment> segments() {

@@ -128,7 +128,11 @@ public final class HistoryService {
         for (String name : disk.list()) {
             Matcher parts = Segment.NAME.matcher(name);
             if (parts.matches()) {
-                attempt(() -> historyOf(Integer.parseInt(parts.group(1))).load(name));
+                attempt(() -> {
+                    if (!historyOf(Integer.parseInt(parts.group(1))).load(name)) {
+                        disk.delete(name);
+                    }
+                });
             } else if (name.startsWith(Spill.NAME_PREFIX)) {
                 attempt(() -> disk.delete(name));
             }
@@ -323,22 +327,25 @@ public final class HistoryService {
                 // Without a pattern the question is where a new consumer can start, which is after the last hole.
                 .filter(some -> !read.pattern().isEmpty() || some.floor() == history.wholeAfter())
                 .orElse(null);
-        HistoryPage page = run == null
-                ? HistoryPage.empty(read.after())
-                : new PageReader(run, read.after())
-                        .read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
+        HistoryPage page = HistoryPage.empty(read.after());
+        List<HistoryPosition> trail = List.of();
+        if (run != null) {
+            var pages = new PageReader(run, read.after());
+            page = pages.read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
+            trail = pages.trail();
+        }
         boolean hasNews = page.through().isAfter(read.after());
         boolean isMissing = run == null || (!hasNews && run.floor() < history.wholeAfter());
-        if (isMissing && !read.pattern().isEmpty() && backfill.mayFill(history)) {
+        if (isMissing && backfill.mayFill(history)) {
             // A page needs one store that has all of it, and each may have only a part so far.
-            send(lane, new ToHistory.Page(read.request(), 0, history.endTime(), page));
+            send(lane, new ToHistory.Page(read.request(), 0, history.endTime(), page, trail));
         } else if (isMissing && !mayBeReplayed(history)) {
             send(lane, new ToHistory.Lacking(read.request(), history.wholeAfter()));
         } else if (hasNews || loop.nowMicros() >= reader.untilMicros || waiting.size() >= MAX_REQUESTS) {
             send(
                     lane,
                     new ToHistory.Page(
-                            read.request(), run == null ? 0 : run.expectedGroups(), history.endTime(), page));
+                            read.request(), run == null ? 0 : run.expectedGroups(), history.endTime(), page, trail));
         } else {
             waiting.add(reader);
         }
@@ -381,7 +388,7 @@ public final class HistoryService {
             if (shortage != null && report.shortage() == null) {
                 LOG.warn("This server keeps less history than it is set to, as {}", shortage);
             }
-            report = retention.report(consumers.get(), fetching, shortage);
+            report = retention.report(consumers.get(), catalog.lineage(), fetching, shortage);
         }
         examined.forEach(unexamined::remove);
     }

@@ -10,6 +10,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class PageReader {
     private final HistoryPosition after;
     private final List<HistoryRecord> records = new ArrayList<>();
     private HistoryPosition through;
+    private HistoryPosition lastBefore;
     private long bytes;
 
     private record CounterKey(int share, Key key) {}
@@ -54,16 +57,27 @@ final class PageReader {
         this.run = run;
         this.after = after;
         through = HistoryPosition.after(run.settled()).max(after);
+        lastBefore = HistoryPosition.after(run.floor());
+    }
+
+    /** Returns the {@link ToHistory.Page#trail} of the page that has been read. */
+    List<HistoryPosition> trail() {
+        return Stream.concat(Stream.of(lastBefore), records.stream().map(HistoryRecord::position))
+                .toList();
     }
 
     /** The page ends before any record with a share whose name is not known, since that might match. */
     HistoryPage read(String pattern, int maxBytes, IntFunction<@Nullable String> nameOf) throws IOException {
         visit(
-                summary -> through.isAfter(after)
-                        && summary.highest().isAfter(after)
-                        && !summary.lowest().isAfter(through),
+                summary -> {
+                    noteIfBefore(summary.highest());
+                    return through.isAfter(after)
+                            && summary.highest().isAfter(after)
+                            && !summary.lowest().isAfter(through);
+                },
                 (segment, extent) -> {
                     for (HistoryRecord record : recordsIn(segment, extent)) {
+                        noteIfBefore(record.position());
                         if (isInPage(record.position())) {
                             records.add(record);
                             bytes += record.bytes().length();
@@ -99,6 +113,12 @@ final class PageReader {
         return new HistoryPage(through, names, out.toSlice());
     }
 
+    private void noteIfBefore(HistoryPosition position) {
+        if (!position.isAfter(after)) {
+            lastBefore = lastBefore.max(position);
+        }
+    }
+
     private boolean isInPage(HistoryPosition position) {
         return position.isAfter(after) && !position.isAfter(through);
     }
@@ -107,9 +127,12 @@ final class PageReader {
         if (bytes > maxBytes && records.size() > 1) {
             records.sort(ORDER);
             while (bytes > maxBytes && records.size() > 1) {
-                bytes -= records.remove(records.size() - 1).bytes().length();
+                HistoryRecord dropped = records.remove(records.size() - 1);
+                bytes -= dropped.bytes().length();
+                HistoryPosition last = records.get(records.size() - 1).position();
+                // A consumer can keep only a position between two commits.
+                through = dropped.position().isAfter(last.endOfCommit()) ? last.endOfCommit() : last;
             }
-            through = records.get(records.size() - 1).position();
         }
     }
 

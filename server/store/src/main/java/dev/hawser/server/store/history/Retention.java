@@ -4,6 +4,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.ClusterClock;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -101,7 +102,7 @@ final class Retention {
         return size >= 0.9 * (double) Math.min(roomOnDisk, settings.maxBytes());
     }
 
-    HistoryReport report(List<ConsumerEntry> consumers, boolean fetching, @Nullable String shortage) {
+    HistoryReport report(List<ConsumerEntry> consumers, Lineage lineage, boolean fetching, @Nullable String shortage) {
         long now = clock.now();
         long wholeAfter = groups.stream()
                 .filter(group -> group.keepers > 0)
@@ -111,7 +112,7 @@ final class Retention {
         List<HistoryReport.ConsumerLag> lags = new ArrayList<>();
         for (ConsumerEntry consumer : consumers) {
             HistoryPosition position = consumer.position();
-            long lagMicros = Math.max(0, now - position.time());
+            long lagMicros = lineage.microsBetween(position.time(), now);
             long unreadBytes = segments()
                     .filter(segment -> segment.summary().highest().isAfter(position))
                     .mapToLong(Segment::bytes)
@@ -124,12 +125,11 @@ final class Retention {
             double used = Math.max(
                     (double) ageMicros / settings.retentionMicros(),
                     (double) unreadBytes / Math.max(1, Math.min(roomOnDisk, settings.maxBytes())));
-            boolean isLost = wholeAfter != Long.MAX_VALUE
-                    && HistoryPosition.after(wholeAfter).isAfter(position);
+            boolean isLost = wholeAfter != Long.MAX_VALUE && !position.covers(wholeAfter);
             lags.add(new HistoryReport.ConsumerLag(
                     consumer.name(), consumer.pattern(), lagMicros, isLost ? 1 : Math.min(0.99, used)));
         }
-        return new HistoryReport(bytes, Math.max(0, now - wholeAfter), fetching, shortage, lags);
+        return new HistoryReport(bytes, lineage.microsBetween(wholeAfter, now), fetching, shortage, lags);
     }
 
     private Stream<Segment> segments() {

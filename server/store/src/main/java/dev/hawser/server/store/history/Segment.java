@@ -194,6 +194,19 @@ final class Segment {
         name = finished;
     }
 
+    /** Copies its intact blocks up to the end of a batch into a durable, unfinished file, whose name has this prefix. */
+    void copyThrough(long sequence, String prefix) throws IOException {
+        var copy = new Segment(disk, prefix + name + (isFinished() ? OPEN : ""), summary, 0);
+        for (Extent extent : scan(disk, name)) {
+            // Only a block of idle batches can reach past the end of one.
+            copy.append(read(extent).stream()
+                    .filter(block -> block.summary().after() < sequence)
+                    .map(block -> new Block(block.summary().within(0, sequence), block.records()))
+                    .toList());
+        }
+        copy.sync();
+    }
+
     void delete() throws IOException {
         disk.delete(name);
     }

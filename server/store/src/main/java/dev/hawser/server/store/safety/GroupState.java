@@ -110,7 +110,11 @@ public final class GroupState extends GroupView {
 
     /** Has the history record all that is applied from now on. */
     public void recordIn(ReplicaHistory history) {
-        objects.recordWith(history.attach(consumers));
+        recordWith(history.attach(consumers));
+    }
+
+    void recordWith(Recorder next) {
+        objects.recordWith(next);
         if (hasHistory) {
             recorder().beginHistory();
         }

@@ -4,6 +4,8 @@ import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.peers.Progress;
+import dev.hawser.server.store.history.OfflineHistory;
+import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.log.Command;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,8 @@ public final class OfflineGroup implements SealedLog.Player {
     final int number;
     final GroupState state;
     private final long committedIndex;
+    private final OfflineHistory history;
+    private long recordedAfter = -1;
     private long completeThrough = -1;
     private boolean mayHaveGoneOn;
 
@@ -24,11 +28,12 @@ public final class OfflineGroup implements SealedLog.Player {
     List<Decided> wordsInCheckpoint;
 
     /** Takes the index up to which the log that will be replayed is known to be committed. */
-    public OfflineGroup(int number, long bornAfter, long committedIndex) {
-        this(number, new GroupState(bornAfter), committedIndex);
+    public OfflineGroup(int number, long bornAfter, long committedIndex, OfflineHistory history) {
+        this(number, new GroupState(bornAfter), committedIndex, history);
     }
 
-    private OfflineGroup(int number, GroupState state, long committedIndex) {
+    private OfflineGroup(int number, GroupState state, long committedIndex, OfflineHistory history) {
+        this.history = history;
         this.number = number;
         this.state = state;
         this.committedIndex = committedIndex;
@@ -44,7 +49,8 @@ public final class OfflineGroup implements SealedLog.Player {
         state.retiredGroups.arriving.clear();
         state.retiredGroups.whole.keySet().removeIf(group -> !isRetired.test(group));
         Map<Integer, OfflineGroup> kept = new TreeMap<>();
-        state.retiredGroups.whole.forEach((group, its) -> kept.put(group, new OfflineGroup(group, its, its.index)));
+        state.retiredGroups.whole.forEach(
+                (group, its) -> kept.put(group, new OfflineGroup(group, its, its.index, history)));
         return kept;
     }
 
@@ -60,8 +66,29 @@ public final class OfflineGroup implements SealedLog.Player {
             completeThrough = completeThrough();
         }
         if (!state.isFinal) {
+            beginRecording();
             Applier.apply(state, index, command);
         }
+    }
+
+    /** Only the whole checkpoint says whether the group has a history yet. */
+    private void beginRecording() {
+        if (recordedAfter < 0) {
+            recordedAfter = state.index;
+            state.recordWith(history.recorderOf(number));
+        }
+    }
+
+    /** Returns the index of the last batch whose history only the stores' files have. */
+    public long recordedAfter() {
+        return recordedAfter < 0 ? state.index : recordedAfter;
+    }
+
+    /** Leaves a batch out of the history, so that a consumer gets all up to the time, and is then told that it may have missed commits. */
+    public void leaveGapAfter(long time) {
+        log(time, List.of());
+        state.recordWith(new Recorder());
+        log(time + 1, List.of());
     }
 
     /**
@@ -116,6 +143,8 @@ public final class OfflineGroup implements SealedLog.Player {
 
     private void log(long stamp, List<Command> commands) {
         completeThrough = completeThrough();
+        beginRecording();
+        state.objects.beginBatch(state.index, state.last, state.index + 1, history.timeOfDayMicros());
         var applier = new Applier(state, state.index + 1, stamp);
         commands.forEach(applier::apply);
         applier.finish(List.of());
@@ -127,7 +156,8 @@ public final class OfflineGroup implements SealedLog.Player {
      */
     public void leapTo(long startTime) {
         state.isFinal = false;
-        log(startTime, List.of());
+        // A group that was just added has missed no commit, but a history that began after the leap would say so.
+        log(startTime, state.index == 0 ? List.of(new Command.BeginHistory()) : List.of());
     }
 
     /** Readies it for a cluster with so many data groups. Nothing may be undecided any more. */

@@ -90,6 +90,8 @@ public final class OfflineShares {
                     .map(this::group)
                     .toList();
             if (deleted.contains(id)) {
+                ShareEntry entry = listed.get(id);
+                noteName(entry != null ? entry : directory.nameless(id, 1), concerned);
                 concerned.forEach(group -> group.log(List.of(new Command.Delete(id, IdRanges.NONE))));
             } else {
                 settle(id, listed.get(id), concerned);
@@ -147,6 +149,7 @@ public final class OfflineShares {
             liftDoubts(best.objects);
         }
         if (!isAtRest) {
+            noteName(entry, concerned);
             concerned.forEach(group ->
                     group.state.moves.settle(id, moves, best.group, group.number == best.group ? best.objects : null));
         }
@@ -157,6 +160,13 @@ public final class OfflineShares {
         var settled = new ShareEntry(
                 id, entry.name(), entry.generation(), best.group, entry.firstGroup(), moves, movingTo, false, false, 0);
         outcomes.add(new Outcome(settled, possibleHolders, ended > best.moves ? endedIn : 0, listed == null));
+    }
+
+    /** The history of a group that a share leaves must keep its name, as the directory may forget that. */
+    private static void noteName(ShareEntry share, List<OfflineGroup> concerned) {
+        concerned.stream()
+                .filter(group -> group.state.shares().get(share.id()) != null)
+                .forEach(group -> group.log(List.of(new Command.NoteName(share.id(), share.qualifiedName()))));
     }
 
     /** The group that would have settled them has lost its attempts. */

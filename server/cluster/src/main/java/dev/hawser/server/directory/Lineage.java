@@ -1,0 +1,47 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Micros;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The recoveries through which a history of commits has been carried.
+ *
+ * @param history the cluster in which it began. Consumers' positions name that, so they hold and sort across recoveries
+ * @param leaps the time at which each recovered cluster has started
+ */
+public record Lineage(long history, List<Long> leaps) {
+    /**
+     * How far a recovered cluster's time starts beyond the last that the folders know. Old servers that were not sealed may run on, and an
+     * id that is born there must not pass for one whose outcome the new cluster would know.
+     */
+    public static final long LEAP_MICROS = Micros.ofSeconds(365 * 24 * 3_600);
+
+    public static Lineage of(Directory directory) {
+        Succession succession = directory.provenance().succession();
+        return succession == null || succession.lineage() == null
+                ? new Lineage(directory.cluster(), List.of())
+                : succession.lineage();
+    }
+
+    Lineage recoveredAt(long startTime) {
+        return new Lineage(
+                history, Stream.concat(leaps.stream(), Stream.of(startTime)).toList());
+    }
+
+    /** Returns for how long the clusters have run between two of their times, or 0 if the first is the later. */
+    public long microsBetween(long from, long to) {
+        long count = leaps.stream().filter(leap -> from < leap && leap <= to).count();
+        return Math.max(0, to - from - count * LEAP_MICROS);
+    }
+
+    void write(ByteWriter out) {
+        out.writeLong(history).writeList(leaps, (Long time, ByteWriter list) -> list.writeVarint(time));
+    }
+
+    static Lineage read(ByteReader in) {
+        return new Lineage(in.readLong(), in.readList(ByteReader::readVarint));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.offline.Archive;
+import dev.hawser.replication.world.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+
+/**
+ * Carries one folder's history into a recovered cluster. The files may hold many gigabytes, so they stay where they are, as far as the
+ * checkpoints from which the recovery has replayed. The rest comes from that replay. Both steps can be repeated after an interruption.
+ */
+public final class CarriedHistory {
+    /** It stands before the name of a shortened copy, until the original has left the folder. */
+    private static final String SHORTENED = "shortened-";
+
+    /**
+     * What stays of one group's files.
+     *
+     * @param index of the last batch that stays
+     * @param stores the others may have a history that the recovered log does not continue
+     */
+    public record Kept(int group, long index, List<Integer> stores) {
+        public void write(ByteWriter out) {
+            out.writeVarint(group).writeVarint(index).writeInts(stores);
+        }
+
+        public static Kept read(ByteReader in) {
+            return new Kept(in.readInt(), in.readVarint(), in.readList(ByteReader::readInt));
+        }
+    }
+
+    private final Disk disk;
+    private final Map<Integer, GroupHistory> groups = new TreeMap<>();
+
+    public CarriedHistory(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Changes no old file, and returns the names that must stay in the folder when the others leave it. */
+    public List<String> select(int server, List<Kept> kept) throws IOException {
+        Map<Integer, Long> ends = new TreeMap<>();
+        kept.stream()
+                .filter(each -> each.stores.contains(server))
+                .forEach(each -> ends.put(each.group, Recorder.lastSequenceOf(each.index)));
+        List<String> staying = new ArrayList<>();
+        for (String name : disk.list()) {
+            long end = ends.getOrDefault(groupOf(name), 0L);
+            Segment segment = end == 0 ? null : Segment.load(disk, name);
+            if (segment != null && segment.summary().through() <= end) {
+                staying.add(name);
+            } else if (segment != null && segment.summary().after() < end) {
+                segment.copyThrough(end, SHORTENED);
+            }
+        }
+        disk.syncFolder();
+        staying.addAll(shortenedCopies());
+        return staying;
+    }
+
+    /** Adds what the {@link OfflineHistory} has of these groups, once the other old files have left. */
+    public void complete(Archive.Source replayed, List<Integer> ownGroups) throws IOException {
+        for (String name : shortenedCopies()) {
+            disk.rename(name, name.substring(SHORTENED.length()));
+        }
+        disk.syncFolder();
+        for (String name : disk.list()) {
+            if (ownGroups.contains(groupOf(name))) {
+                historyOf(groupOf(name)).load(name);
+            }
+        }
+        replayed.writeTo(piece -> {
+            Map<Integer, List<Block>> blocks = new TreeMap<>();
+            for (var in = new ByteReader(piece); in.hasMore(); ) {
+                blocks.computeIfAbsent(in.readInt(), unused -> new ArrayList<>())
+                        .add(Block.read(in, piece));
+            }
+            for (int group : ownGroups) {
+                historyOf(group).add(blocks.getOrDefault(group, List.of()));
+            }
+        });
+        for (GroupHistory history : groups.values()) {
+            history.sync();
+        }
+    }
+
+    private List<String> shortenedCopies() throws IOException {
+        return disk.list().stream().filter(name -> name.startsWith(SHORTENED)).toList();
+    }
+
+    private GroupHistory historyOf(int group) {
+        return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, HistorySettings.DEFAULT));
+    }
+
+    /** Returns -1 if the file is no segment. */
+    private static int groupOf(String name) {
+        Matcher parts = Segment.NAME.matcher(name);
+        return parts.matches() ? Integer.parseInt(parts.group(1)) : -1;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.replication.offline.Archive;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * Takes the history of all that a recovery replays or decides. That may be far larger than the heap, so it goes straight to a file, in
+ * pieces for {@link CarriedHistory}. Each block comes after the number of its group.
+ */
+public final class OfflineHistory {
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final Archive.Sink pieces;
+    private final long timeOfDayMicros;
+    private final ByteWriter piece = new ByteWriter();
+
+    public OfflineHistory(Archive.Sink pieces, long timeOfDayMicros) {
+        this.pieces = pieces;
+        this.timeOfDayMicros = timeOfDayMicros;
+    }
+
+    /** Returns the time of day of the recovery's own batches. */
+    public long timeOfDayMicros() {
+        return timeOfDayMicros;
+    }
+
+    /** Returns a recorder that throws {@code UncheckedIOException} if the file fails. */
+    public Recorder recorderOf(int group) {
+        return new Recorder(group, new Recorder.Sink() {
+            @Override
+            public void add(Block block) {
+                block.write(piece.writeVarint(group));
+                if (piece.size() >= PIECE_BYTES) {
+                    flush();
+                }
+            }
+
+            @Override
+            public void endBatch() {}
+        });
+    }
+
+    public void flush() {
+        try {
+            if (piece.size() > 0) {
+                pieces.accept(piece.takeArray());
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}
