@@ -20,7 +20,7 @@ test('a pause of the process is no overload, though a queue that grows for as lo
   expect(paused.predictedWaitMs(110, 1)).toBe(0);
 });
 
-test('callers that try again at once are refused nothing from the first brief pause on', () => {
+test('callers that try again at once are refused nothing from the first pause on', () => {
   vi.useFakeTimers({ toFake: ['performance'] });
   const callers = 20;
   const forecast = new WaitForecast(callers);

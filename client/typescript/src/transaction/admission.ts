@@ -21,7 +21,7 @@ export interface Pass {
 export class Admission {
   /** That of all the process's calls, wherever they wait. The lines refuse by it. */
   readonly overall = new WaitForecast(0);
-  readonly #forecast = new WaitForecast(0, true);
+  readonly #forecast = new WaitForecast(0);
   readonly #limiter = new Limiter(this.#forecast);
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what tells it that it has been let in. */

@@ -7,6 +7,8 @@ const PERIOD_MS = TUNING.slowSpellMs / PERIODS;
 const PERIODS_OF_A_TREND = 3;
 /** So many fewer calls in hand may be chance, if the period before brought twice as many more. */
 const SLIGHT_DIP = 4;
+/** Calls arrive at random, so a change of fewer standard deviations than this may be chance. */
+const DEVIATIONS_OF_A_CHANGE = 3;
 
 /**
  * The one rule by which a queue refuses work: **a call is refused if its predicted wait passes its deadline.** The Java client and
@@ -23,14 +25,14 @@ export class WaitForecast {
   #period: { startMs: number; inHand: number; served: number; refused: number };
   #growing = { periods: 0, served: 0, growth: 0 };
   #lastGrowth = 0;
+  /** The growth of the last few periods outside pauses. */
+  #usualGrowth = 0;
+  /** The growing period with which the latest pause began, or 0. */
+  #pausedAtPeriod = 0;
   /** This takes in the present period, as far as it had got at the last advance. */
   #sinceGrowing = { ms: 0, served: 0, growth: 0, inHand: 0 };
 
-  /** Pauses are cheap for a queue that can still refuse the calls that one has let in. */
-  constructor(
-    inHand: number,
-    private readonly arePausesCheap = false,
-  ) {
+  constructor(inHand: number) {
     this.#period = { startMs: performance.now(), inHand, served: 0, refused: 0 };
   }
 
@@ -47,10 +49,6 @@ export class WaitForecast {
     const nowMs = performance.now();
     const periods = Math.floor((nowMs - this.#period.startMs) / PERIOD_MS);
     if (periods > 0) this.#endPeriods(periods, inHand);
-    if (this.#pausesBriefly && nowMs - this.#period.startMs < PERIOD_MS / 4) {
-      // Those who have just been refused are coming back in, which is no growth. One look may miss some of them.
-      this.#period = { ...this.#period, inHand: Math.max(this.#period.inHand, inHand), refused: 0 };
-    }
     this.#sinceGrowing = {
       ms: this.#growing.periods * PERIOD_MS + nowMs - this.#period.startMs,
       served: this.#growing.served + this.#period.served,
@@ -106,23 +104,20 @@ export class WaitForecast {
   }
 
   get #pausesRefusals(): boolean {
-    return this.#pausesInFull || this.#pausesBriefly;
+    return this.#pausedAtPeriod > 0 && this.#growing.periods - this.#pausedAtPeriod < PERIODS_OF_A_TREND;
   }
 
-  /** It does so four times as often if that is cheap. */
-  get #pausesInFull(): boolean {
-    const periodsBetween = this.arePausesCheap ? PERIODS : 4 * PERIODS;
-    return this.#mayPause && this.#growing.periods % periodsBetween < PERIODS_OF_A_TREND;
-  }
-
-  /** One period is enough to find out the callers that try again at once. */
-  get #pausesBriefly(): boolean {
-    return this.#mayPause && this.#growing.periods % PERIODS === 0 && !this.#pausesInFull;
-  }
-
-  /** A queue that serves nothing would learn nothing by it. */
-  get #mayPause(): boolean {
-    return this.#growing.periods >= 2 * PERIODS && this.#mostServed > 0;
+  /** A sudden change of the growth brings a pause forward. A queue that serves nothing would learn nothing by one. */
+  #pauseIfDue(growth: number): void {
+    const usual = this.#usualGrowth;
+    const hasChanged =
+      (growth > 2 * usual || 2 * growth < usual) &&
+      Math.abs(growth - usual) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(this.#period.served + usual);
+    this.#usualGrowth += (growth - usual) / PERIODS_OF_A_TREND;
+    const dueAtPeriod = hasChanged
+      ? Math.max(PERIODS, this.#pausedAtPeriod + 2 * PERIODS_OF_A_TREND)
+      : Math.max(PERIODS, this.#pausedAtPeriod) + PERIODS;
+    if (this.#growing.periods >= dueAtPeriod && this.#mostServed > 0) this.#pausedAtPeriod = this.#growing.periods;
   }
 
   #excessOver(perMs: number): number {
@@ -144,11 +139,14 @@ export class WaitForecast {
     this.#lastGrowth = growth;
     if (growth > 0) {
       // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
+      const wasPaused = this.#pausesRefusals;
       this.#growing.periods++;
+      if (!wasPaused) this.#pauseIfDue(growth);
       this.#growing.served += served;
       this.#growing.growth += growth;
     } else if (hasShrunk || inHand === 0 || this.#pausesRefusals) {
       this.#growing = { periods: 0, served: 0, growth: 0 };
+      this.#pausedAtPeriod = 0;
     }
     this.#period = { startMs: startMs + periods * PERIOD_MS, inHand, served: 0, refused: 0 };
   }

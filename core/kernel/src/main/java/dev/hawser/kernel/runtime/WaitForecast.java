@@ -15,7 +15,7 @@ package dev.hawser.kernel.runtime;
  *
  * <p>Callers that try again after a refusal then look like an overload that never ends. So now and then in a long
  * overload, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
- * Where that is dear, brief pauses of one period come in between. They find out those callers that try again at once.
+ * They also pause when the growth suddenly halves or doubles, as it does when only such callers are left.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -24,13 +24,13 @@ public final class WaitForecast {
     /** A burst can span two periods. */
     private static final int PERIODS_OF_A_TREND = 3;
 
-    /** Each pause gives a true overload a queue. Where that has to be served, pauses cannot come much sooner. */
-    private static final int PERIODS_BETWEEN_DEAR_PAUSES = 4 * PERIODS;
+    /** Calls arrive at random, so a change of fewer standard deviations than this may be chance. */
+private static final int DEVIATIONS_OF_A_CHANGE = 3;
 
     /** So many fewer calls in hand may be chance, if the period before brought twice as many more. */
     private static final int SLIGHT_DIP = 4;
 
-    private final int periodsBetweenPauses;
+    
     private final long periodMicros;
     private final double[] servedInPeriods = new double[PERIODS];
     private int oldestPeriod;
@@ -42,7 +42,13 @@ public final class WaitForecast {
     private int refused;
     private int lastGrown;
 
-    private long growingPeriods;
+    /** The growth of the last few periods outside pauses. */
+private double usualGrowth;
+
+/** The growing period with which the latest pause began, or 0. */
+private long pausedAtPeriod;
+
+private long growingPeriods;
     private long servedInGrowingPeriods;
     private long growthInGrowingPeriods;
 
@@ -54,16 +60,7 @@ public final class WaitForecast {
 
     /** Starts on a queue that has so much work in hand. */
     public WaitForecast(long memoryMicros, long nowMicros, int inHand) {
-        this(memoryMicros, nowMicros, inHand, PERIODS_BETWEEN_DEAR_PAUSES);
-    }
-
-    /** Starts on an empty queue that can still refuse the calls that a pause has let in, and so can afford to pause often. */
-    public static WaitForecast pausingOften(long memoryMicros, long nowMicros) {
-        return new WaitForecast(memoryMicros, nowMicros, 0, PERIODS);
-    }
-
-    private WaitForecast(long memoryMicros, long nowMicros, int inHand, int periodsBetweenPauses) {
-        this.periodsBetweenPauses = periodsBetweenPauses;
+        
         periodMicros = Math.max(1, memoryMicros / PERIODS);
         periodStartMicros = nowMicros;
         inHandAtStart = inHand;
@@ -83,12 +80,7 @@ public final class WaitForecast {
         if (periods > 0) {
             endPeriods(periods, inHand);
         }
-        if (pausesBriefly() && nowMicros - periodStartMicros < periodMicros / 4) {
-            // Those who have just been refused are coming back in, which is no growth.
-            // Any one look may miss a caller that is between two calls, so the highest counts.
-            inHandAtStart = Math.max(inHandAtStart, inHand);
-            refused = 0;
-        }
+        
         growingMicros = growingPeriods * periodMicros + nowMicros - periodStartMicros;
         servedWhileGrowing = servedInGrowingPeriods + served;
         growth = growthInGrowingPeriods + refused + inHand - inHandAtStart;
@@ -110,11 +102,16 @@ public final class WaitForecast {
         lastGrown = grown;
         if (grown > 0) {
             // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
-            growingPeriods++;
+            boolean wasPaused = pausesRefusals();
+growingPeriods++;
+if (!wasPaused) {
+pauseIfDue(grown);
+}
             servedInGrowingPeriods += served;
             growthInGrowingPeriods += grown;
         } else if (hasShrunk || inHand == 0 || pausesRefusals()) {
             growingPeriods = 0;
+pausedAtPeriod = 0;
             servedInGrowingPeriods = 0;
             growthInGrowingPeriods = 0;
         }
@@ -180,21 +177,19 @@ public final class WaitForecast {
     }
 
     private boolean pausesRefusals() {
-        return pausesInFull() || pausesBriefly();
-    }
+        return pausedAtPeriod > 0 && growingPeriods - pausedAtPeriod < PERIODS_OF_A_TREND;
+}
 
-    private boolean pausesInFull() {
-        return mayPause() && growingPeriods % periodsBetweenPauses < PERIODS_OF_A_TREND;
-    }
-
-    private boolean pausesBriefly() {
-        return mayPause() && growingPeriods % PERIODS == 0 && !pausesInFull();
-    }
-
-    /** A queue that serves nothing has nothing to learn from a pause. */
-    private boolean mayPause() {
-        return growingPeriods >= 2 * PERIODS && mostServed > 0;
-    }
+/** Each pause gives a true overload a queue, so they are not frequent. A queue that serves nothing has nothing to learn from one. */
+private void pauseIfDue(int grown) {
+ boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth)
+   && Math.abs(grown - usualGrowth) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + usualGrowth);
+ usualGrowth += (grown - usualGrowth) / PERIODS_OF_A_TREND;
+ long dueAtPeriod = hasChanged ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND) : Math.max(PERIODS, pausedAtPeriod) + PERIODS;
+ if (growingPeriods >= dueAtPeriod && mostServed > 0) {
+  pausedAtPeriod = growingPeriods;
+ }
+}
 
     private double capacityPerMicro() {
         return Math.max(mostServed, served) / periodMicros;

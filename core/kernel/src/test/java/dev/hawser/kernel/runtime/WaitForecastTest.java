@@ -1,4 +1,5 @@
 package dev.hawser.kernel.runtime;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,8 +91,23 @@ class WaitForecastTest {
         assertThat(refused).isZero();
     }
 
-    @Test
-    void oneSlightDipDoesNotEndAnOverloadButASecondDoes() {
+    @ParameterizedTest
+@CsvSource({"1000, 1", "1000, 10", "500, 100", "3000, 30"})
+void callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload(int callers, int stepsBetweenTries) {
+ run(9, 20, 10);
+ int[] returning = new int[stepsBetweenTries];
+ IntStream.range(waiting, callers).forEach(caller -> returning[caller % stepsBetweenTries]++);
+ for (int step = 0; step < 1_000; step++) {
+  refused = step <= 200 ? 0 : refused;
+  int inHand = waiting + returning[step % stepsBetweenTries];
+  step(returning[step % stepsBetweenTries], 10);
+  returning[step % stepsBetweenTries] = inHand - waiting;
+ }
+
+ assertThat(refused).isZero();
+}
+
+@Test void oneSlightDipDoesNotEndAnOverloadButASecondDoes() {
         IntStream.of(10, 20, 30, 40, 39).forEach(this::endPeriodWith);
         assertThat(forecast.predictedWaitMicros(39, 0)).isPositive();
 
@@ -100,7 +116,7 @@ class WaitForecastTest {
     }
 
     @Test
-    void aCallerThatIsBetweenTwoCallsDuringABriefPauseIsNoGrowth() {
+    void aCallerThatIsBetweenTwoCallsDuringAPauseIsNoGrowth() {
         for (int period = 0; period < 26; period++) {
             forecast.onServed();
             forecast.onRefused(10);

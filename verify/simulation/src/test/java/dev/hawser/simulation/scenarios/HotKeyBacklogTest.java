@@ -153,7 +153,6 @@ class HotKeyBacklogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
     void norAreCallersThatTryAgainALittleLater() {
         assertNoRefusalsSoonAfterAnOverload(300);
     }
