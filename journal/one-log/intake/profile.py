@@ -19,6 +19,8 @@ PARTS = re.compile(
     r"Decider|Applier|turns/|store/feed/Feeds|Copies|Bundles|PlainAttempts\.add|AttemptScheduler|VoteRoutes|Batcher|Courier|ToGroup\.read"
     r"|Leader\.|Trace\.|StoreGroup|replication/|Outbox|SslHandler\.wrap|doWrite|Inbound|SslHandler\.decode|epollInReady|epollWait|eventFdWrite"
 )
+# These count with all that they call.
+METHODS = re.compile(r"(?:turns/|leader/(?=Att|Leader|Vote))(\w+\.(?!lambda)\w+)")
 library, warmup, *arguments = sys.argv[1:]
 command = ["./hawser", "bench", *arguments, "--warmup", f"{warmup}s", "--duration", f"{SECONDS + 3}s"]
 command.append(f"--server-jvm=-agentpath:{library}")
@@ -52,12 +54,15 @@ def report():
         cores[re.sub(r"hawser-|[-# ]*\d*$", "", after[task][1])].append((after[task][0] - before[task][0]) / 1e9 / SECONDS)
     busiest = sorted(cores.items(), key=lambda kind: -max(kind[1]))[:12]
     print(*(f"{name} {max(used):.2f}/{sum(used):.1f};" for name, used in busiest))
-    parts = collections.Counter()
+    parts, methods = collections.Counter(), collections.Counter()
     for stack in stacks:
         if stack.startswith(f"[{leader} "):
             parts[["other", *PARTS.findall(stack)][-1]] += int(stack.split()[-1])
+            for method in set(METHODS.findall(stack)):
+                methods[method] += int(stack.split()[-1])
     total = sum(parts.values())
-    print(leader, *(f"{part} {100 * count / total:.1f};" for part, count in parts.most_common(20)), flush=True)
+    for counts in parts, methods:
+        print(leader, *(f"{name} {100 * count / total:.1f};" for name, count in counts.most_common(20)), flush=True)
 
 
 for line in bench.stdout:

@@ -116,7 +116,7 @@ export class WaitForecast {
     this.#usualGrowth += (growth - usual) / PERIODS_OF_A_TREND;
     const dueAtPeriod = hasChanged
       ? Math.max(PERIODS, this.#pausedAtPeriod + 2 * PERIODS_OF_A_TREND)
-      : Math.max(PERIODS, this.#pausedAtPeriod) + PERIODS;
+      : Math.max(PERIODS - PERIODS_OF_A_TREND, this.#pausedAtPeriod) + PERIODS;
     if (this.#growing.periods >= dueAtPeriod && this.#mostServed > 0) this.#pausedAtPeriod = this.#growing.periods;
   }
 

@@ -185,7 +185,7 @@ private void pauseIfDue(int grown) {
  boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth)
    && Math.abs(grown - usualGrowth) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + usualGrowth);
  usualGrowth += (grown - usualGrowth) / PERIODS_OF_A_TREND;
- long dueAtPeriod = hasChanged ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND) : Math.max(PERIODS, pausedAtPeriod) + PERIODS;
+ long dueAtPeriod = hasChanged ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND) : Math.max(PERIODS - PERIODS_OF_A_TREND, pausedAtPeriod) + PERIODS;
  if (growingPeriods >= dueAtPeriod && mostServed > 0) {
   pausedAtPeriod = growingPeriods;
  }

@@ -117,14 +117,9 @@ void callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload(int callers,
 
     @Test
     void aCallerThatIsBetweenTwoCallsDuringAPauseIsNoGrowth() {
-        for (int period = 0; period < 26; period++) {
-            forecast.onServed();
-            forecast.onRefused(10);
-            endPeriodWith(20);
+        for (int period = 0; period < 23; period++) { forecast.onServed(); forecast.onRefused(10); endPeriodWith(19);
         }
-        forecast.advance(nowMicros + STEP_MICROS, 19);
-
-        endPeriodWith(20);
+        IntStream.of(20, 20, 20, 20).forEach(this::endPeriodWith);
 
         assertThat(forecast.predictedWaitMicros(20, 0)).isZero();
     }

@@ -1,4 +1,5 @@
 package dev.hawser.net.channel;
+import java.nio.ByteBuffer;
 
 import dev.hawser.kernel.bytes.Slice;
 import io.netty.buffer.ByteBuf;
@@ -96,7 +97,7 @@ public final class Outbox {
     /** Starts sending. Until now messages have only been queued. */
     public void sendTo(Channel channel) {
         this.channel = channel;
-        direct = framing == Framing.LENGTH ? Sockets.directWriter(channel) : null;
+        direct = framing == Framing.NONE ? null : Sockets.directWriter(channel);
         flushSoon();
     }
 
@@ -132,12 +133,19 @@ public final class Outbox {
             }
             if (framing == Framing.NONE) {
                 writeWholeMessages(channel);
-            } else {
+} else if (direct != null && direct.isClear()) {
+fill(direct.begin());
+direct.write();
+} else {
                 if (direct != null) {
-                    direct.notePipelineWrite();
-                }
-                channel.writeAndFlush(nextChunk(channel.alloc()), channel.voidPromise());
-            }
+direct.notePipelineWrite();
+}
+int size = (int) Math.min(queuedBytes, framing.chunkBytes());
+ByteBuf chunk = channel.alloc().ioBuffer(size);
+ByteBuffer room = chunk.nioBuffer(0, size);
+fill(room);
+channel.writeAndFlush(chunk.writerIndex(room.position()), channel.voidPromise());
+}
         }
     }
 
@@ -150,19 +158,17 @@ public final class Outbox {
         to.flush();
     }
 
-    private ByteBuf nextChunk(ByteBufAllocator allocator) {
-        int size = (int) Math.min(queuedBytes, framing.chunkBytes());
-        ByteBuf chunk = allocator.ioBuffer(size);
-        while (!queue.isEmpty()) {
+    private void fill(ByteBuffer chunk) {
+while (!queue.isEmpty()) {
             Piece head = queue.element();
             if (!headStarted && head.isFirst()) {
-                if (size - chunk.writerIndex() < framing.headerBytes()) {
+                if (chunk.remaining() < framing.headerBytes()) {
                     break;
                 }
                 writeHeader(head, chunk);
             }
-            int taken = Math.min(head.bytes().length - headSentBytes, size - chunk.writerIndex());
-            chunk.writeBytes(head.bytes(), headSentBytes, taken);
+            int taken = Math.min(head.bytes().length - headSentBytes, chunk.remaining());
+            chunk.put(head.bytes(), headSentBytes, taken);
             headSentBytes += taken;
             headStarted = headSentBytes < head.bytes().length;
             if (headStarted) {
@@ -171,14 +177,12 @@ public final class Outbox {
             headSentBytes = 0;
             queue.remove();
         }
-        queuedBytes -= chunk.writerIndex();
-        return chunk;
+        queuedBytes -= chunk.position();
     }
 
-    private void writeHeader(Piece message, ByteBuf chunk) {
-        chunk.writeInt(message.length());
+    private void writeHeader(Piece message, ByteBuffer chunk) { chunk.putInt(message.length());
         if (framing == Framing.LENGTH_AND_TAG) {
-            chunk.writeInt(message.tag());
+            chunk.putInt(message.tag());
         }
     }
 }

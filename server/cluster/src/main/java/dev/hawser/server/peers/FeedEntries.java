@@ -4,45 +4,60 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** The entries of one step of a feed. They are parsed once, however many hubs then take their shares out of them. */
 public final class FeedEntries {
-    /** Entries of one share that follow each other, and the bytes that they take. */
-    private record Run(int share, int start, int end) {}
+    private static final int USUAL_ENTRY_BYTES = 128;
 
     private final byte[] bytes;
-    private final List<Run> runs = new ArrayList<>();
+
+    /** The share of each run of entries, and where the run ends. */
+    private int[] runs;
+
+    private int runCount;
 
     public FeedEntries(byte[] bytes) {
         this.bytes = bytes;
+        runs = new int[2 + 2 * Math.min(1_024, bytes.length / USUAL_ENTRY_BYTES)];
         for (var in = new ByteReader(bytes); in.hasMore(); ) {
-            int start = in.position();
             int share = in.readInt();
-            LogEntry.read(in);
-            if (!runs.isEmpty() && runs.get(runs.size() - 1).share() == share) {
-                start = runs.remove(runs.size() - 1).start();
+            LogEntry.readTime(in);
+            in.skipBytes();
+            if (runCount == 0 || shareOf(runCount - 1) != share) {
+                runs = 2 * runCount < runs.length ? runs : Arrays.copyOf(runs, 4 * runCount);
+                runs[2 * runCount++] = share;
             }
-            runs.add(new Run(share, start, in.position()));
+            runs[2 * runCount - 1] = in.position();
         }
     }
 
     /** Returns those that pass the filter, in their order. If all do, they are not copied. */
     public Slice passing(FeedFilter filter) {
-        List<Run> passed = new ArrayList<>();
+        var passed = new BitSet(runCount);
         int length = 0;
-        for (Run run : runs) {
-            if (filter.passes(run.share())) {
-                passed.add(run);
-                length += run.end() - run.start();
+        for (int run = 0; run < runCount; run++) {
+            if (filter.passes(shareOf(run))) {
+                passed.set(run);
+                length += startOf(run + 1) - startOf(run);
             }
         }
         if (length == bytes.length) {
             return Slice.of(bytes);
         }
         var out = new ByteWriter(length);
-        passed.forEach(run -> out.writeRaw(bytes, run.start(), run.end() - run.start()));
+        for (int run = passed.nextSetBit(0); run >= 0; run = passed.nextSetBit(run + 1)) {
+            out.writeRaw(bytes, startOf(run), startOf(run + 1) - startOf(run));
+        }
         return out.toSlice();
+    }
+
+    private int shareOf(int run) {
+        return runs[2 * run];
+    }
+
+    private int startOf(int run) {
+        return run == 0 ? 0 : runs[2 * run - 1];
     }
 }

@@ -1,4 +1,5 @@
 package dev.hawser.server.peers;
+import java.util.BitSet;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -10,10 +11,14 @@ import java.util.List;
  * of a share's entries for proof that there were none.
  */
 public final class FeedFilter {
-    private final long number;
+    private static final int LOW_SHARES = 1 << 16;
 
-    /** Not boxed, as a leader searches it for each entry and each hub. */
+private final long number;
+
     private final int[] shares;
+
+/** A bit for each of the low ids, which are nearly all. A search for each entry and each hub would mostly be mispredicted branches. */
+private final BitSet lowShares = new BitSet();
 
     /**
      * Makes a filter.
@@ -24,6 +29,7 @@ public final class FeedFilter {
     public FeedFilter(long number, List<Integer> shares) {
         this.number = number;
         this.shares = shares.stream().mapToInt(Integer::intValue).toArray();
+Arrays.stream(this.shares).filter(share -> share < LOW_SHARES).forEach(lowShares::set);
     }
 
     public long number() {
@@ -31,7 +37,7 @@ public final class FeedFilter {
     }
 
     public boolean passes(int share) {
-        return shares.length == 0 || Arrays.binarySearch(shares, share) >= 0;
+        return shares.length == 0 || (share < LOW_SHARES ? lowShares.get(share) : Arrays.binarySearch(shares, share) >= 0);
     }
 
     void write(ByteWriter out) {

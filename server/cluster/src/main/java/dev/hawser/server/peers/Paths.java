@@ -460,7 +460,16 @@ public final class Paths implements Mesh {
         send(to, message, true);
     }
 
-    private void send(Mailbox to, byte[] message, boolean ahead) {
+    @Override
+public void sendUnhurried(Mailbox to, byte[] message) {
+if (hasWayRoundTo(to.server())) {
+send(to, message);
+} else {
+direct.sendUnhurried(to, message);
+}
+}
+
+private void send(Mailbox to, byte[] message, boolean ahead) {
         Map<Integer, Integer> ways = viaByServer;
         Integer via = ways.isEmpty() ? null : ways.get(to.server());
         if (via == null) {

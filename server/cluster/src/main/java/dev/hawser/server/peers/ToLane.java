@@ -39,7 +39,7 @@ public sealed interface ToLane extends Message {
     record Commits(int group, int storeSet, Slice commits) implements ToLane {
         public void forEach(Consumer<? super Voted> action) {
             for (ByteReader in = commits.reader(); in.hasMore(); ) {
-                action.accept(new Voted(AttemptId.read(in), group, new Vote.Committed(in.readLong()), storeSet));
+                action.accept(new Voted(AttemptId.read(in), group, Vote.Committed.readTime(in), storeSet));
             }
         }
 

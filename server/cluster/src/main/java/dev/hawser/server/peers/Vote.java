@@ -43,6 +43,11 @@ public sealed interface Vote {
             this(time, Returned.NONE);
         }
 
+/** Reads one of {@link ToLane.Commits}. */
+static Committed readTime(ByteReader in) {
+return new Committed(in.readLong());
+}
+
         @Override
         public void write(ByteWriter out) {
             returned.write(out.writeByte(2).writeVarint(time));

@@ -39,7 +39,12 @@ public interface Mesh {
         send(to, message);
     }
 
-    /** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
+    /** Sends a message whose order does not matter, and that may wait a moment if that spares the receiver's loop some work. */
+default void sendUnhurried(Mailbox to, byte[] message) {
+send(to, message);
+}
+
+/** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
     default boolean isCarrying(Mailbox to) {
         return false;
     }

@@ -1,4 +1,5 @@
 package dev.hawser.server.gateway.commits;
+import dev.hawser.kernel.wire.Message;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
@@ -14,7 +15,11 @@ final class Bundler {
     /** The mesh would ask for a receipt for a parcel of twice this size. */
     private static final int FULL_BYTES = 16 << 10;
 
-    private final int group;
+    /** Behind so many earlier attempts, as in a paced group, a bundle mostly has to wait for its batch anyway. */
+private static final int MANY_AWAITED = 8;
+
+private final int group;
+private final GroupLoad load;
     private final Routes routes;
     private final ByteWriter attempts = new ByteWriter();
     private final ByteWriter next = new ByteWriter();
@@ -24,7 +29,8 @@ final class Bundler {
     private int storeSet;
     private int count;
 
-    Bundler(int group, Routes routes) {
+    Bundler(int group, GroupLoad load, Routes routes) {
+this.load = load;
         this.group = group;
         this.routes = routes;
         bookmark = Bookmark.none(group);
@@ -52,7 +58,12 @@ final class Bundler {
         if (count > 0) {
             var bundle =
                     new ToGroup.Bundle(routes.lane(), List.copyOf(movedIn), after, storeSet, count, attempts.toSlice());
-            routes.send(group, ToGroup.Given.of(List.of(bookmark), bundle));
+            Message message = ToGroup.Given.of(List.of(bookmark), bundle);
+if (routes.isPaced(group) || load.awaited() - count >= MANY_AWAITED) {
+routes.sendUnhurried(group, message);
+} else {
+routes.send(group, message);
+}
             count = 0;
             attempts.clear();
             movedIn.clear();

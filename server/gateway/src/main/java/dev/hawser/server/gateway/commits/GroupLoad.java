@@ -33,7 +33,11 @@ final class GroupLoad {
         forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros, 0);
     }
 
-    void asked() {
+    int awaited() {
+return awaited;
+}
+
+void asked() {
         awaited++;
     }
 

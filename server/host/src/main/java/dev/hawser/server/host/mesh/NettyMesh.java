@@ -1,4 +1,5 @@
 package dev.hawser.server.host.mesh;
+import java.util.function.Consumer;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
@@ -38,7 +39,10 @@ public final class NettyMesh implements Mesh {
     /** Both ends set it, since it also bounds how long they delay acknowledgements. */
     static final int RESEND_MICROS = 10_000;
 
-    private static final int CONNECT_TIMEOUT_MILLIS = 700;
+    /** The index of the loop that reads unhurried messages for all the others, and writes for those that are short of time. */
+private static final int HELPING_LOOP = 1;
+
+private static final int CONNECT_TIMEOUT_MILLIS = 700;
 
     private final int self;
     private final long run = new SecureRandom().nextLong() | 1;
@@ -91,24 +95,36 @@ public final class NettyMesh implements Mesh {
 
     @Override
     public void sendAtOnce(Mailbox to, byte[] head, byte[] tail) {
-        Outbound outbound = outboundTo(to);
-        if (outbound == null) {
-            Mesh.super.sendAtOnce(to, head, tail);
-        } else {
-            checkSize(head.length + tail.length);
-            outbound.send(Tags.of(to.kind(), to.number()), head, tail);
-            outbound.flush();
-        }
-    }
+        Sender sender = senderTo(to);
+if (sender == null) {
+Mesh.super.sendAtOnce(to, head, tail);
+} else {
+checkSize(head.length + tail.length);
+write(sender, to, head.length + tail.length, outbound -> {
+outbound.send(Tags.of(to.kind(), to.number()), head, tail);
+outbound.flush();
+});
+}
+}
 
-    /** Returns the calling loop's connection to the mailbox, or null if that is on this server or the caller has no sockets. */
-    private @Nullable Outbound outboundTo(Mailbox to) {
-        NettyLoop current = NettyLoop.current();
-        Sender sender = current == null || to.server() == self ? null : senders.get(current);
-        return sender == null ? null : sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
-    }
+/** Has a message written to the sender's own connection, or to the helping loop's. */
+private void write(Sender sender, Mailbox to, int bytes, Consumer<Outbound> write) {
+Outbound own = sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
+if (sender.load.needsHelpWith(bytes)) {
+int helper = HELPING_LOOP % loops.size();
+handTo(helper, bytes, () -> write.accept(senderOf(helper).outboundToLoop(to.server(), own.loopIndex())));
+} else {
+write.accept(own);
+}
+}
 
-    private static void checkSize(int bytes) {
+/** Returns the calling loop's sender, or null if the mailbox is on this server or the caller has no sockets. */
+private @Nullable Sender senderTo(Mailbox to) {
+NettyLoop current = NettyLoop.current();
+return current == null || to.server() == self ? null : senders.get(current);
+}
+
+private static void checkSize(int bytes) {
         invariant(bytes <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", bytes, MAX_MESSAGE_BYTES);
     }
 
@@ -118,7 +134,14 @@ public final class NettyMesh implements Mesh {
     }
 
     @Override
-    public boolean isCarrying(Mailbox to) {
+public void sendUnhurried(Mailbox to, byte[] message) {
+Sender sender = senderTo(to);
+if (sender == null || message.length >= LARGE_MESSAGE_BYTES || !sender.outboundToLoop(to.server(), HELPING_LOOP).trySend(Tags.of(to.kind(), to.number()) | Tags.UNHURRIED, message)) {
+send(to, message);
+}
+}
+
+@Override public boolean isCarrying(Mailbox to) {
         return carriedByMailbox.containsKey(to);
     }
 
@@ -140,32 +163,32 @@ public final class NettyMesh implements Mesh {
             }
             return;
         }
-        Outbound outbound = outboundTo(to);
-        if (outbound == null) {
-            sendFromFirstLoop(to, message, ahead);
-        } else if (ahead) {
-            outbound.sendAhead(tag, message);
-        } else {
-            outbound.send(tag, message);
-        }
+        Sender sender = senderTo(to);
+if (sender == null) {
+// The thread has no sockets of its own, as when it waits for the disk.
+handTo(0, message.length, () -> send(to, message, ahead));
+} else if (ahead) {
+write(sender, to, message.length, outbound -> outbound.sendAhead(tag, message));
+} else {
+write(sender, to, message.length, outbound -> outbound.send(tag, message));
+}
     }
 
     private static void onOwnMessageMalformed(MalformedException malformed) {
         throw new AssertionError("a server cannot read its own message", malformed);
     }
 
-    /** Serves a thread that has no sockets of its own, such as one that waits for the disk. */
-    private void sendFromFirstLoop(Mailbox to, byte[] message, boolean ahead) {
-        if (bytesFromOtherThreads.addAndGet(message.length) > MAX_QUEUED_BYTES) {
-            bytesFromOtherThreads.addAndGet(-message.length);
-            counters.dropped().increment();
-            return;
-        }
-        loops.get(0).execute(() -> {
-            bytesFromOtherThreads.addAndGet(-message.length);
-            send(to, message, ahead);
-        });
-    }
+    private void handTo(int loopIndex, int bytes, Runnable send) {
+if (bytesFromOtherThreads.addAndGet(bytes) > MAX_QUEUED_BYTES) {
+bytesFromOtherThreads.addAndGet(-bytes);
+counters.dropped().increment();
+return;
+}
+loops.get(loopIndex).execute(() -> {
+bytesFromOtherThreads.addAndGet(-bytes);
+send.run();
+});
+}
 
     @Override
     public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {

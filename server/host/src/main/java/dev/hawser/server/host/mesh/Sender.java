@@ -1,4 +1,5 @@
 package dev.hawser.server.host.mesh;
+import java.lang.management.ManagementFactory;
 
 import dev.hawser.net.NettyLoop;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ final class Sender {
 
     private final NettyMesh mesh;
     private final NettyLoop loop;
+LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
     private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
 
@@ -20,7 +22,9 @@ final class Sender {
         this.loop = loop;
     }
 
-    void send(int server, int tag, byte[] message) {
+    
+
+void send(int server, int tag, byte[] message) {
         outboundTo(server, tag).send(tag, message);
     }
 
@@ -42,9 +46,12 @@ final class Sender {
 
     /** Sends a mailbox's messages to the given loop of its server from now on. */
     Outbound redirect(int server, int tag, int loopIndex) {
-        Outbound outbound = byLoopIndex.computeIfAbsent(
-                new Place(server, loopIndex), unused -> new Outbound(mesh, this, loop, server, loopIndex));
-        byMailboxTag.put(new Place(server, tag), outbound);
-        return outbound;
-    }
+        Outbound outbound = outboundToLoop(server, loopIndex);
+byMailboxTag.put(new Place(server, tag), outbound);
+return outbound;
+}
+
+Outbound outboundToLoop(int server, int loopIndex) {
+return byLoopIndex.computeIfAbsent(new Place(server, loopIndex), unused -> new Outbound(mesh, this, loop, server, loopIndex));
+}
 }

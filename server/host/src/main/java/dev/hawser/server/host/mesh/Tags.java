@@ -26,7 +26,10 @@ final class Tags {
     /** An empty message that follows each large one, and that the receiver sends back. */
     static final int RECEIPT = -7;
 
-    private static final int NUMBER_BITS = 24;
+    /** Is added to a mailbox's tag for {@link NettyMesh#sendUnhurried}. */
+static final int UNHURRIED = 1 << 30;
+
+private static final int NUMBER_BITS = 24;
 
     private Tags() {}
 

@@ -9,7 +9,7 @@ import java.util.BitSet;
  *
  * <p>Such a group is <i>paced</i>, which costs each commit a few milliseconds, only while most writers are occasional. A writer that starts
  * a commit as soon as its last one has ended would lose its rate to that. It is <i>crowded</i>, so that followers feed the hubs at the cost
- * of one hop, while it is paced or the commits come through many gateways.
+ * of one hop, while it is paced, or the commits come through many gateways or are very many.
  */
 final class Crowding {
     /** A process with no more commits than this in a tick loses about a tenth of its rate at worst. */
@@ -21,7 +21,10 @@ final class Crowding {
     /** The leader sends to up to four followers anyway, so they would save nothing with fewer gateways than this. */
     private static final int MANY_GATEWAYS = 6;
 
-    private final int threshold;
+    /** From so many times the threshold, the bytes of even a few hubs' feeds cost the leader more than its packets do. */
+private static final int VERY_BUSY_FACTOR = 10;
+
+private final int threshold;
     private final BitSet gateways = new BitSet();
     private final int[] attemptsByWriter = new int[WRITER_SLOTS];
     private int writers;
@@ -48,10 +51,11 @@ final class Crowding {
     /** Views of several groups need the leaders' pledges, and wait for the slowest group, so only a sole group is spared. */
     void tick(boolean isSoleGroup) {
         // It takes more to begin than to go on, or a load near the threshold would keep moving the hubs.
-        boolean isBusy = isSoleGroup && (isCrowded ? 2 : 1) * commits >= threshold;
+        long load = isSoleGroup ? (isCrowded ? 2 : 1) * commits : -1;
+boolean isBusy = load >= threshold;
         isPaced = isBusy && (isPaced ? 2 : 3) * frequentWriters <= writers;
         // A tiny threshold, as in the simulation, cannot demand more gateways than commits.
-        isCrowded = isPaced || (isBusy && gateways.cardinality() >= Math.min(MANY_GATEWAYS, threshold));
+        isCrowded = isPaced || load >= (long) VERY_BUSY_FACTOR * threshold || (isBusy && gateways.cardinality() >= Math.min(MANY_GATEWAYS, threshold));
         gateways.clear();
         if (writers > 0) {
             Arrays.fill(attemptsByWriter, 0);
