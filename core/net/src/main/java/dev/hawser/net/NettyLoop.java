@@ -142,15 +142,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     /** Posts a task without waking the thread for it. */
-public void executeWhenAwake(Runnable task) {
-try {
-eventLoop.lazyExecute(() -> runGuarded(task));
-} catch (RejectedExecutionException alreadyClosed) {
-// It is dropped like any other task.
-}
-}
+    public void executeWhenAwake(Runnable task) {
+        try {
+            eventLoop.lazyExecute(() -> runGuarded(task));
+        } catch (RejectedExecutionException alreadyClosed) {
+            // It is dropped like any other task.
+        }
+    }
 
-/** Posts a write to a socket, from this loop. Unlike other tasks, it is never put off until the loop has read its sockets again. */
+    /** Posts a write to a socket, from this loop. Unlike other tasks, it is never put off until the loop has read its sockets again. */
     public void executeFlush(Runnable flush) {
         flushes.add(flush);
         if (!flushesPosted) {

@@ -25,12 +25,11 @@ public final class WaitForecast {
     private static final int PERIODS_OF_A_TREND = 3;
 
     /** Calls arrive at random, so a change of fewer standard deviations than this may be chance. */
-private static final int DEVIATIONS_OF_A_CHANGE = 3;
+    private static final int DEVIATIONS_OF_A_CHANGE = 3;
 
     /** So many fewer calls in hand may be chance, if the period before brought twice as many more. */
     private static final int SLIGHT_DIP = 4;
 
-    
     private final long periodMicros;
     private final double[] servedInPeriods = new double[PERIODS];
     private int oldestPeriod;
@@ -43,12 +42,12 @@ private static final int DEVIATIONS_OF_A_CHANGE = 3;
     private int lastGrown;
 
     /** The growth of the last few periods outside pauses. */
-private double usualGrowth;
+    private double usualGrowth;
 
-/** The growing period with which the latest pause began, or 0. */
-private long pausedAtPeriod;
+    /** The growing period with which the latest pause began, or 0. */
+    private long pausedAtPeriod;
 
-private long growingPeriods;
+    private long growingPeriods;
     private long servedInGrowingPeriods;
     private long growthInGrowingPeriods;
 
@@ -60,7 +59,7 @@ private long growingPeriods;
 
     /** Starts on a queue that has so much work in hand. */
     public WaitForecast(long memoryMicros, long nowMicros, int inHand) {
-        
+
         periodMicros = Math.max(1, memoryMicros / PERIODS);
         periodStartMicros = nowMicros;
         inHandAtStart = inHand;
@@ -80,7 +79,7 @@ private long growingPeriods;
         if (periods > 0) {
             endPeriods(periods, inHand);
         }
-        
+
         growingMicros = growingPeriods * periodMicros + nowMicros - periodStartMicros;
         servedWhileGrowing = servedInGrowingPeriods + served;
         growth = growthInGrowingPeriods + refused + inHand - inHandAtStart;
@@ -103,15 +102,15 @@ private long growingPeriods;
         if (grown > 0) {
             // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
             boolean wasPaused = pausesRefusals();
-growingPeriods++;
-if (!wasPaused) {
-pauseIfDue(grown);
-}
+            growingPeriods++;
+            if (!wasPaused) {
+                pauseIfDue(grown);
+            }
             servedInGrowingPeriods += served;
             growthInGrowingPeriods += grown;
         } else if (hasShrunk || inHand == 0 || pausesRefusals()) {
             growingPeriods = 0;
-pausedAtPeriod = 0;
+            pausedAtPeriod = 0;
             servedInGrowingPeriods = 0;
             growthInGrowingPeriods = 0;
         }
@@ -178,18 +177,20 @@ pausedAtPeriod = 0;
 
     private boolean pausesRefusals() {
         return pausedAtPeriod > 0 && growingPeriods - pausedAtPeriod < PERIODS_OF_A_TREND;
-}
+    }
 
-/** Each pause gives a true overload a queue, so they are not frequent. A queue that serves nothing has nothing to learn from one. */
-private void pauseIfDue(int grown) {
- boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth)
-   && Math.abs(grown - usualGrowth) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + usualGrowth);
- usualGrowth += (grown - usualGrowth) / PERIODS_OF_A_TREND;
- long dueAtPeriod = hasChanged ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND) : Math.max(PERIODS - PERIODS_OF_A_TREND, pausedAtPeriod) + PERIODS;
- if (growingPeriods >= dueAtPeriod && mostServed > 0) {
-  pausedAtPeriod = growingPeriods;
- }
-}
+    /** Each pause gives a true overload a queue, so they are not frequent. A queue that serves nothing has nothing to learn from one. */
+    private void pauseIfDue(int grown) {
+        boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth)
+                && Math.abs(grown - usualGrowth) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + usualGrowth);
+        usualGrowth += (grown - usualGrowth) / PERIODS_OF_A_TREND;
+        long dueAtPeriod = hasChanged
+                ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND)
+                : Math.max(PERIODS - PERIODS_OF_A_TREND, pausedAtPeriod) + PERIODS;
+        if (growingPeriods >= dueAtPeriod && mostServed > 0) {
+            pausedAtPeriod = growingPeriods;
+        }
+    }
 
     private double capacityPerMicro() {
         return Math.max(mostServed, served) / periodMicros;

@@ -1,5 +1,4 @@
 package dev.hawser.kernel.runtime;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue that can serve 10 calls in each step of 10 ms, whose callers have a deadline of 10 s. */
@@ -92,22 +92,23 @@ class WaitForecastTest {
     }
 
     @ParameterizedTest
-@CsvSource({"1000, 1", "1000, 10", "500, 100", "3000, 30"})
-void callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload(int callers, int stepsBetweenTries) {
- run(9, 20, 10);
- int[] returning = new int[stepsBetweenTries];
- IntStream.range(waiting, callers).forEach(caller -> returning[caller % stepsBetweenTries]++);
- for (int step = 0; step < 1_000; step++) {
-  refused = step <= 200 ? 0 : refused;
-  int inHand = waiting + returning[step % stepsBetweenTries];
-  step(returning[step % stepsBetweenTries], 10);
-  returning[step % stepsBetweenTries] = inHand - waiting;
- }
+    @CsvSource({"1000, 1", "1000, 10", "500, 100", "3000, 30"})
+    void callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload(int callers, int stepsBetweenTries) {
+        run(9, 20, 10);
+        int[] returning = new int[stepsBetweenTries];
+        IntStream.range(waiting, callers).forEach(caller -> returning[caller % stepsBetweenTries]++);
+        for (int step = 0; step < 1_000; step++) {
+            refused = step <= 200 ? 0 : refused;
+            int inHand = waiting + returning[step % stepsBetweenTries];
+            step(returning[step % stepsBetweenTries], 10);
+            returning[step % stepsBetweenTries] = inHand - waiting;
+        }
 
- assertThat(refused).isZero();
-}
+        assertThat(refused).isZero();
+    }
 
-@Test void oneSlightDipDoesNotEndAnOverloadButASecondDoes() {
+    @Test
+    void oneSlightDipDoesNotEndAnOverloadButASecondDoes() {
         IntStream.of(10, 20, 30, 40, 39).forEach(this::endPeriodWith);
         assertThat(forecast.predictedWaitMicros(39, 0)).isPositive();
 
@@ -117,7 +118,10 @@ void callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload(int callers,
 
     @Test
     void aCallerThatIsBetweenTwoCallsDuringAPauseIsNoGrowth() {
-        for (int period = 0; period < 23; period++) { forecast.onServed(); forecast.onRefused(10); endPeriodWith(19);
+        for (int period = 0; period < 23; period++) {
+            forecast.onServed();
+            forecast.onRefused(10);
+            endPeriodWith(19);
         }
         IntStream.of(20, 20, 20, 20).forEach(this::endPeriodWith);
 

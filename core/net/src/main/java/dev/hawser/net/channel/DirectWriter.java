@@ -62,16 +62,16 @@ final class DirectWriter {
 
     /** Takes a message that fits into a chunk, unless earlier bytes are waiting, and tells whether it did. */
     boolean tryWrite(Slice message) {
-boolean isClear = isClear();
-if (isClear) {
-begin().putInt(message.length()).put(message.array(), message.offset(), message.length());
-write();
-}
-return isClear;
-}
+        boolean isClear = isClear();
+        if (isClear) {
+            begin().putInt(message.length()).put(message.array(), message.offset(), message.length());
+            write();
+        }
+        return isClear;
+    }
 
-/** Tells whether it may be written to now. */
-boolean isClear() {
+    /** Tells whether it may be written to now. */
+    boolean isClear() {
         // TLS has messages of its own, such as a change of keys, of which nobody tells this writer.
         if (channelMayHoldBytes || engine != null) {
             ChannelOutboundBuffer held = channel.unsafe().outboundBuffer();
@@ -79,21 +79,21 @@ boolean isClear() {
         }
         // The number of a closed socket may already be another file's.
         return !channelMayHoldBytes && socket.isOpen();
-}
+    }
 
-/** Returns the empty buffer whose bytes {@link #write} will send. */
-ByteBuffer begin() {
-return plainOf(BUFFERS.get()).clear();
-}
+    /** Returns the empty buffer whose bytes {@link #write} will send. */
+    ByteBuffer begin() {
+        return plainOf(BUFFERS.get()).clear();
+    }
 
-private ByteBuffer plainOf(Buffers buffers) {
-return engine == null ? buffers.outgoing() : buffers.plain();
-}
+    private ByteBuffer plainOf(Buffers buffers) {
+        return engine == null ? buffers.outgoing() : buffers.plain();
+    }
 
-void write() {
-Buffers buffers = BUFFERS.get();
-ByteBuffer plain = plainOf(buffers).flip();
-try {
+    void write() {
+        Buffers buffers = BUFFERS.get();
+        ByteBuffer plain = plainOf(buffers).flip();
+        try {
             ByteBuffer outgoing = engine == null ? plain : encrypt(engine, buffers);
             outgoing.position(socket.send(outgoing, 0, outgoing.limit()));
             passOnRest(outgoing, belowTls);
@@ -101,7 +101,7 @@ try {
         } catch (IOException broken) {
             channel.pipeline().fireExceptionCaught(broken);
         }
-}
+    }
 
     /** Encrypts as much as the engine takes. It may stop early while it closes, or negotiates anew. */
     private static ByteBuffer encrypt(SSLEngine engine, Buffers buffers) throws SSLException {

@@ -1,10 +1,9 @@
 package dev.hawser.net.channel;
-import java.nio.ByteBuffer;
 
 import dev.hawser.kernel.bytes.Slice;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -133,19 +132,19 @@ public final class Outbox {
             }
             if (framing == Framing.NONE) {
                 writeWholeMessages(channel);
-} else if (direct != null && direct.isClear()) {
-fill(direct.begin());
-direct.write();
-} else {
+            } else if (direct != null && direct.isClear()) {
+                fill(direct.begin());
+                direct.write();
+            } else {
                 if (direct != null) {
-direct.notePipelineWrite();
-}
-int size = (int) Math.min(queuedBytes, framing.chunkBytes());
-ByteBuf chunk = channel.alloc().ioBuffer(size);
-ByteBuffer room = chunk.nioBuffer(0, size);
-fill(room);
-channel.writeAndFlush(chunk.writerIndex(room.position()), channel.voidPromise());
-}
+                    direct.notePipelineWrite();
+                }
+                int size = (int) Math.min(queuedBytes, framing.chunkBytes());
+                ByteBuf chunk = channel.alloc().ioBuffer(size);
+                ByteBuffer room = chunk.nioBuffer(0, size);
+                fill(room);
+                channel.writeAndFlush(chunk.writerIndex(room.position()), channel.voidPromise());
+            }
         }
     }
 
@@ -159,7 +158,7 @@ channel.writeAndFlush(chunk.writerIndex(room.position()), channel.voidPromise())
     }
 
     private void fill(ByteBuffer chunk) {
-while (!queue.isEmpty()) {
+        while (!queue.isEmpty()) {
             Piece head = queue.element();
             if (!headStarted && head.isFirst()) {
                 if (chunk.remaining() < framing.headerBytes()) {
@@ -180,7 +179,8 @@ while (!queue.isEmpty()) {
         queuedBytes -= chunk.position();
     }
 
-    private void writeHeader(Piece message, ByteBuffer chunk) { chunk.putInt(message.length());
+    private void writeHeader(Piece message, ByteBuffer chunk) {
+        chunk.putInt(message.length());
         if (framing == Framing.LENGTH_AND_TAG) {
             chunk.putInt(message.tag());
         }

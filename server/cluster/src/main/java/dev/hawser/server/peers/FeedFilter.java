@@ -1,9 +1,9 @@
 package dev.hawser.server.peers;
-import java.util.BitSet;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -13,12 +13,12 @@ import java.util.List;
 public final class FeedFilter {
     private static final int LOW_SHARES = 1 << 16;
 
-private final long number;
+    private final long number;
 
     private final int[] shares;
 
-/** A bit for each of the low ids, which are nearly all. A search for each entry and each hub would mostly be mispredicted branches. */
-private final BitSet lowShares = new BitSet();
+    /** A bit for each of the low ids, which are nearly all. A search for each entry and each hub would mostly be mispredicted branches. */
+    private final BitSet lowShares = new BitSet();
 
     /**
      * Makes a filter.
@@ -29,7 +29,7 @@ private final BitSet lowShares = new BitSet();
     public FeedFilter(long number, List<Integer> shares) {
         this.number = number;
         this.shares = shares.stream().mapToInt(Integer::intValue).toArray();
-Arrays.stream(this.shares).filter(share -> share < LOW_SHARES).forEach(lowShares::set);
+        Arrays.stream(this.shares).filter(share -> share < LOW_SHARES).forEach(lowShares::set);
     }
 
     public long number() {
@@ -37,7 +37,8 @@ Arrays.stream(this.shares).filter(share -> share < LOW_SHARES).forEach(lowShares
     }
 
     public boolean passes(int share) {
-        return shares.length == 0 || (share < LOW_SHARES ? lowShares.get(share) : Arrays.binarySearch(shares, share) >= 0);
+        return shares.length == 0
+                || (share < LOW_SHARES ? lowShares.get(share) : Arrays.binarySearch(shares, share) >= 0);
     }
 
     void write(ByteWriter out) {

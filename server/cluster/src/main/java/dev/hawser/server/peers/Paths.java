@@ -461,15 +461,15 @@ public final class Paths implements Mesh {
     }
 
     @Override
-public void sendUnhurried(Mailbox to, byte[] message) {
-if (hasWayRoundTo(to.server())) {
-send(to, message);
-} else {
-direct.sendUnhurried(to, message);
-}
-}
+    public void sendUnhurried(Mailbox to, byte[] message) {
+        if (hasWayRoundTo(to.server())) {
+            send(to, message);
+        } else {
+            direct.sendUnhurried(to, message);
+        }
+    }
 
-private void send(Mailbox to, byte[] message, boolean ahead) {
+    private void send(Mailbox to, byte[] message, boolean ahead) {
         Map<Integer, Integer> ways = viaByServer;
         Integer via = ways.isEmpty() ? null : ways.get(to.server());
         if (via == null) {

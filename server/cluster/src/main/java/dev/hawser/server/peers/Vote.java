@@ -43,10 +43,10 @@ public sealed interface Vote {
             this(time, Returned.NONE);
         }
 
-/** Reads one of {@link ToLane.Commits}. */
-static Committed readTime(ByteReader in) {
-return new Committed(in.readLong());
-}
+        /** Reads one of {@link ToLane.Commits}. */
+        static Committed readTime(ByteReader in) {
+            return new Committed(in.readLong());
+        }
 
         @Override
         public void write(ByteWriter out) {

@@ -52,7 +52,7 @@ final class RealWorld implements World, AutoCloseable {
         this.onFailure = onFailure;
         this.networkLoop = newLoop("network");
         this.mesh = new NettyMesh(config, networkLoop, tls);
-mesh.addLoop(newLoop("sockets"));
+        mesh.addLoop(newLoop("sockets"));
     }
 
     @Override

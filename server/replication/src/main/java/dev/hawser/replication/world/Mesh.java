@@ -40,11 +40,11 @@ public interface Mesh {
     }
 
     /** Sends a message whose order does not matter, and that may wait a moment if that spares the receiver's loop some work. */
-default void sendUnhurried(Mailbox to, byte[] message) {
-send(to, message);
-}
+    default void sendUnhurried(Mailbox to, byte[] message) {
+        send(to, message);
+    }
 
-/** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
+    /** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
     default boolean isCarrying(Mailbox to) {
         return false;
     }

@@ -1,8 +1,8 @@
 package dev.hawser.server.gateway.commits;
-import dev.hawser.kernel.wire.Message;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.ToGroup;
@@ -16,10 +16,10 @@ final class Bundler {
     private static final int FULL_BYTES = 16 << 10;
 
     /** Behind so many earlier attempts, as in a paced group, a bundle mostly has to wait for its batch anyway. */
-private static final int MANY_AWAITED = 8;
+    private static final int MANY_AWAITED = 8;
 
-private final int group;
-private final GroupLoad load;
+    private final int group;
+    private final GroupLoad load;
     private final Routes routes;
     private final ByteWriter attempts = new ByteWriter();
     private final ByteWriter next = new ByteWriter();
@@ -30,7 +30,7 @@ private final GroupLoad load;
     private int count;
 
     Bundler(int group, GroupLoad load, Routes routes) {
-this.load = load;
+        this.load = load;
         this.group = group;
         this.routes = routes;
         bookmark = Bookmark.none(group);
@@ -59,11 +59,11 @@ this.load = load;
             var bundle =
                     new ToGroup.Bundle(routes.lane(), List.copyOf(movedIn), after, storeSet, count, attempts.toSlice());
             Message message = ToGroup.Given.of(List.of(bookmark), bundle);
-if (routes.isPaced(group) || load.awaited() - count >= MANY_AWAITED) {
-routes.sendUnhurried(group, message);
-} else {
-routes.send(group, message);
-}
+            if (routes.isPaced(group) || load.awaited() - count >= MANY_AWAITED) {
+                routes.sendUnhurried(group, message);
+            } else {
+                routes.send(group, message);
+            }
             count = 0;
             attempts.clear();
             movedIn.clear();

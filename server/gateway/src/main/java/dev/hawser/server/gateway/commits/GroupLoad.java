@@ -34,10 +34,10 @@ final class GroupLoad {
     }
 
     int awaited() {
-return awaited;
-}
+        return awaited;
+    }
 
-void asked() {
+    void asked() {
         awaited++;
     }
 

@@ -69,16 +69,16 @@ public final class Routes {
     }
 
     /** See {@link Courier#sendUnhurried}. */
-public void sendUnhurried(int group, Message message) {
-Paths.Leader leader = paths.isRetired(group) ? null : paths.leaderOf(group);
-if (leader == null) {
-send(group, message);
-} else {
-courier.sendUnhurried(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), message);
-}
-}
+    public void sendUnhurried(int group, Message message) {
+        Paths.Leader leader = paths.isRetired(group) ? null : paths.leaderOf(group);
+        if (leader == null) {
+            send(group, message);
+        } else {
+            courier.sendUnhurried(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), message);
+        }
+    }
 
-/** See {@link Courier#mayBeOnItsWay}. */
+    /** See {@link Courier#mayBeOnItsWay}. */
     public boolean mayBeOnItsWay(int group, int bytes, long sentMicrosAgo) {
         Paths.Leader leader = paths.leaderOf(group);
         return leader != null

@@ -1,10 +1,10 @@
 package dev.hawser.server.host.mesh;
-import dev.hawser.net.NettyLoop;
-import java.util.concurrent.Executor;
 
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.net.NettyLoop;
 import dev.hawser.replication.world.Mesh;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -13,14 +13,14 @@ final class Inbox {
     private static final int BYTES_PER_QUEUED_TASK = 64;
 
     /** A busy loop is nearly always woken sooner by something else. */
-private static final long WAKE_AFTER_MICROS = 250;
+    private static final long WAKE_AFTER_MICROS = 250;
 
-private final Loop loop;
+    private final Loop loop;
     private final int loopIndex;
     private final Mesh.Receiver receiver;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean closed;
-private boolean isWakePlanned;
+    private boolean isWakePlanned;
 
     /** Makes an inbox. The index is negative if the loop serves no sockets. */
     Inbox(Loop loop, int loopIndex, Mesh.Receiver receiver) {
@@ -46,30 +46,31 @@ private boolean isWakePlanned;
 
     /** Queues a message from any thread, and tells whether it fitted. */
     boolean post(int from, byte[] message, Consumer<MalformedException> onMalformed) {
-return post(loop, from, message, onMalformed);
-}
+        return post(loop, from, message, onMalformed);
+    }
 
-/** Does the same, but lets the inbox's loop sleep on for a moment. It must always be called on the same other loop. */
-boolean postUnhurried(Loop caller, int from, byte[] message, Consumer<MalformedException> onMalformed) {
-if (!isWakePlanned) {
-isWakePlanned = true;
-caller.schedule(WAKE_AFTER_MICROS, () -> {
-isWakePlanned = false;
-if (queuedBytes.get() > 0) {
-loop.execute(() -> {});
-}
-});
-}
-return post(((NettyLoop) loop)::executeWhenAwake, from, message, onMalformed);
-}
+    /** Does the same, but lets the inbox's loop sleep on for a moment. It must always be called on the same other loop. */
+    boolean postUnhurried(Loop caller, int from, byte[] message, Consumer<MalformedException> onMalformed) {
+        if (!isWakePlanned) {
+            isWakePlanned = true;
+            caller.schedule(WAKE_AFTER_MICROS, () -> {
+                isWakePlanned = false;
+                if (queuedBytes.get() > 0) {
+                    loop.execute(() -> {});
+                }
+            });
+        }
+        return post(((NettyLoop) loop)::executeWhenAwake, from, message, onMalformed);
+    }
 
-private boolean post(Executor way, int from, byte[] message, Consumer<MalformedException> onMalformed) {
+    private boolean post(Executor way, int from, byte[] message, Consumer<MalformedException> onMalformed) {
         long bytes = BYTES_PER_QUEUED_TASK + (long) message.length;
         if (queuedBytes.addAndGet(bytes) > NettyMesh.MAX_QUEUED_BYTES) {
             queuedBytes.addAndGet(-bytes);
             return false;
         }
-        way.execute(() -> { queuedBytes.addAndGet(-bytes);
+        way.execute(() -> {
+            queuedBytes.addAndGet(-bytes);
             deliver(from, message, onMalformed);
         });
         return true;

@@ -31,7 +31,8 @@ final class LoopLoad {
         long elapsedNanos = nanos.getAsLong() - startNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
             long usedNanos = processorNanos.getAsLong() - startProcessorNanos;
-            needsHelp = bytes >= LEAST_BYTES_IN_PERIOD && usedNanos > (needsHelp ? BUSY_TO_GO_ON : BUSY_TO_BEGIN) * elapsedNanos;
+            needsHelp = bytes >= LEAST_BYTES_IN_PERIOD
+                    && usedNanos > (needsHelp ? BUSY_TO_GO_ON : BUSY_TO_BEGIN) * elapsedNanos;
             startNanos += elapsedNanos;
             startProcessorNanos += usedNanos;
             bytes = 0;

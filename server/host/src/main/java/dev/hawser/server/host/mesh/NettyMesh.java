@@ -1,5 +1,4 @@
 package dev.hawser.server.host.mesh;
-import java.util.function.Consumer;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A server's end of the mesh. The package's description explains the design. */
@@ -40,9 +40,9 @@ public final class NettyMesh implements Mesh {
     static final int RESEND_MICROS = 10_000;
 
     /** The index of the loop that reads unhurried messages for all the others, and writes for those that are short of time. */
-private static final int HELPING_LOOP = 1;
+    private static final int HELPING_LOOP = 1;
 
-private static final int CONNECT_TIMEOUT_MILLIS = 700;
+    private static final int CONNECT_TIMEOUT_MILLIS = 700;
 
     private final int self;
     private final long run = new SecureRandom().nextLong() | 1;
@@ -96,35 +96,35 @@ private static final int CONNECT_TIMEOUT_MILLIS = 700;
     @Override
     public void sendAtOnce(Mailbox to, byte[] head, byte[] tail) {
         Sender sender = senderTo(to);
-if (sender == null) {
-Mesh.super.sendAtOnce(to, head, tail);
-} else {
-checkSize(head.length + tail.length);
-write(sender, to, head.length + tail.length, outbound -> {
-outbound.send(Tags.of(to.kind(), to.number()), head, tail);
-outbound.flush();
-});
-}
-}
+        if (sender == null) {
+            Mesh.super.sendAtOnce(to, head, tail);
+        } else {
+            checkSize(head.length + tail.length);
+            write(sender, to, head.length + tail.length, outbound -> {
+                outbound.send(Tags.of(to.kind(), to.number()), head, tail);
+                outbound.flush();
+            });
+        }
+    }
 
-/** Has a message written to the sender's own connection, or to the helping loop's. */
-private void write(Sender sender, Mailbox to, int bytes, Consumer<Outbound> write) {
-Outbound own = sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
-if (sender.load.needsHelpWith(bytes)) {
-int helper = HELPING_LOOP % loops.size();
-handTo(helper, bytes, () -> write.accept(senderOf(helper).outboundToLoop(to.server(), own.loopIndex())));
-} else {
-write.accept(own);
-}
-}
+    /** Has a message written to the sender's own connection, or to the helping loop's. */
+    private void write(Sender sender, Mailbox to, int bytes, Consumer<Outbound> write) {
+        Outbound own = sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
+        if (sender.load.needsHelpWith(bytes)) {
+            int helper = HELPING_LOOP % loops.size();
+            handTo(helper, bytes, () -> write.accept(senderOf(helper).outboundToLoop(to.server(), own.loopIndex())));
+        } else {
+            write.accept(own);
+        }
+    }
 
-/** Returns the calling loop's sender, or null if the mailbox is on this server or the caller has no sockets. */
-private @Nullable Sender senderTo(Mailbox to) {
-NettyLoop current = NettyLoop.current();
-return current == null || to.server() == self ? null : senders.get(current);
-}
+    /** Returns the calling loop's sender, or null if the mailbox is on this server or the caller has no sockets. */
+    private @Nullable Sender senderTo(Mailbox to) {
+        NettyLoop current = NettyLoop.current();
+        return current == null || to.server() == self ? null : senders.get(current);
+    }
 
-private static void checkSize(int bytes) {
+    private static void checkSize(int bytes) {
         invariant(bytes <= MAX_MESSAGE_BYTES, "%s bytes exceed %s", bytes, MAX_MESSAGE_BYTES);
     }
 
@@ -134,14 +134,18 @@ private static void checkSize(int bytes) {
     }
 
     @Override
-public void sendUnhurried(Mailbox to, byte[] message) {
-Sender sender = senderTo(to);
-if (sender == null || message.length >= LARGE_MESSAGE_BYTES || !sender.outboundToLoop(to.server(), HELPING_LOOP).trySend(Tags.of(to.kind(), to.number()) | Tags.UNHURRIED, message)) {
-send(to, message);
-}
-}
+    public void sendUnhurried(Mailbox to, byte[] message) {
+        Sender sender = senderTo(to);
+        if (sender == null
+                || message.length >= LARGE_MESSAGE_BYTES
+                || !sender.outboundToLoop(to.server(), HELPING_LOOP)
+                        .trySend(Tags.of(to.kind(), to.number()) | Tags.UNHURRIED, message)) {
+            send(to, message);
+        }
+    }
 
-@Override public boolean isCarrying(Mailbox to) {
+    @Override
+    public boolean isCarrying(Mailbox to) {
         return carriedByMailbox.containsKey(to);
     }
 
@@ -164,14 +168,14 @@ send(to, message);
             return;
         }
         Sender sender = senderTo(to);
-if (sender == null) {
-// The thread has no sockets of its own, as when it waits for the disk.
-handTo(0, message.length, () -> send(to, message, ahead));
-} else if (ahead) {
-write(sender, to, message.length, outbound -> outbound.sendAhead(tag, message));
-} else {
-write(sender, to, message.length, outbound -> outbound.send(tag, message));
-}
+        if (sender == null) {
+            // The thread has no sockets of its own, as when it waits for the disk.
+            handTo(0, message.length, () -> send(to, message, ahead));
+        } else if (ahead) {
+            write(sender, to, message.length, outbound -> outbound.sendAhead(tag, message));
+        } else {
+            write(sender, to, message.length, outbound -> outbound.send(tag, message));
+        }
     }
 
     private static void onOwnMessageMalformed(MalformedException malformed) {
@@ -179,16 +183,16 @@ write(sender, to, message.length, outbound -> outbound.send(tag, message));
     }
 
     private void handTo(int loopIndex, int bytes, Runnable send) {
-if (bytesFromOtherThreads.addAndGet(bytes) > MAX_QUEUED_BYTES) {
-bytesFromOtherThreads.addAndGet(-bytes);
-counters.dropped().increment();
-return;
-}
-loops.get(loopIndex).execute(() -> {
-bytesFromOtherThreads.addAndGet(-bytes);
-send.run();
-});
-}
+        if (bytesFromOtherThreads.addAndGet(bytes) > MAX_QUEUED_BYTES) {
+            bytesFromOtherThreads.addAndGet(-bytes);
+            counters.dropped().increment();
+            return;
+        }
+        loops.get(loopIndex).execute(() -> {
+            bytesFromOtherThreads.addAndGet(-bytes);
+            send.run();
+        });
+    }
 
     @Override
     public void open(Mailbox.Kind kind, int number, Loop loop, Receiver receiver) {

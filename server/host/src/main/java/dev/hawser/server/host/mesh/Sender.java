@@ -1,7 +1,7 @@
 package dev.hawser.server.host.mesh;
-import java.lang.management.ManagementFactory;
 
 import dev.hawser.net.NettyLoop;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,7 +13,7 @@ final class Sender {
 
     private final NettyMesh mesh;
     private final NettyLoop loop;
-LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
     private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
 
@@ -22,9 +22,7 @@ LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean
         this.loop = loop;
     }
 
-    
-
-void send(int server, int tag, byte[] message) {
+    void send(int server, int tag, byte[] message) {
         outboundTo(server, tag).send(tag, message);
     }
 
@@ -47,11 +45,12 @@ void send(int server, int tag, byte[] message) {
     /** Sends a mailbox's messages to the given loop of its server from now on. */
     Outbound redirect(int server, int tag, int loopIndex) {
         Outbound outbound = outboundToLoop(server, loopIndex);
-byMailboxTag.put(new Place(server, tag), outbound);
-return outbound;
-}
+        byMailboxTag.put(new Place(server, tag), outbound);
+        return outbound;
+    }
 
-Outbound outboundToLoop(int server, int loopIndex) {
-return byLoopIndex.computeIfAbsent(new Place(server, loopIndex), unused -> new Outbound(mesh, this, loop, server, loopIndex));
-}
+    Outbound outboundToLoop(int server, int loopIndex) {
+        return byLoopIndex.computeIfAbsent(
+                new Place(server, loopIndex), unused -> new Outbound(mesh, this, loop, server, loopIndex));
+    }
 }

@@ -27,9 +27,9 @@ final class Tags {
     static final int RECEIPT = -7;
 
     /** Is added to a mailbox's tag for {@link NettyMesh#sendUnhurried}. */
-static final int UNHURRIED = 1 << 30;
+    static final int UNHURRIED = 1 << 30;
 
-private static final int NUMBER_BITS = 24;
+    private static final int NUMBER_BITS = 24;
 
     private Tags() {}
 

@@ -1,5 +1,4 @@
 package dev.hawser.server.host.mesh;
-import java.util.concurrent.locks.LockSupport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -80,38 +80,39 @@ class NettyMeshTest {
     }
 
     @Test
-void unhurriedMessagesReachAnIdleLoop() throws Exception {
-open(two, Mailbox.Kind.HUB, 2);
-for (byte number = 0; number < 100; number++) {
-byte[] message = {number};
-one.loops.get(2).execute(() -> one.mesh.sendUnhurried(new Mailbox(2, Mailbox.Kind.HUB, 0), message));
+    void unhurriedMessagesReachAnIdleLoop() throws Exception {
+        open(two, Mailbox.Kind.HUB, 2);
+        for (byte number = 0; number < 100; number++) {
+            byte[] message = {number};
+            one.loops.get(2).execute(() -> one.mesh.sendUnhurried(new Mailbox(2, Mailbox.Kind.HUB, 0), message));
 
-Delivery delivery = delivered.take();
-assertThat(delivery.message()).isEqualTo(message);
-assertThat(delivery.loop()).isSameAs(two.loops.get(2));
-}
-}
+            Delivery delivery = delivered.take();
+            assertThat(delivery.message()).isEqualTo(message);
+            assertThat(delivery.loop()).isSameAs(two.loops.get(2));
+        }
+    }
 
-@Test
-void anotherThreadWritesForALoopThatNeverRests() throws Exception {
-open(two, 1);
-byte[] message = new byte[1 << 20];
-one.loops.get(2).execute(() -> {
-// The loop itself writes only after this task.
-one.mesh.senderOf(2).load = new LoopLoad(System::nanoTime, System::nanoTime);
-while (delivered.isEmpty()) {
-one.mesh.send(group(2, 1), message);
-LockSupport.parkNanos(LoopLoad.PERIOD_NANOS / 2);
-}
-});
+    @Test
+    void anotherThreadWritesForALoopThatNeverRests() throws Exception {
+        open(two, 1);
+        byte[] message = new byte[1 << 20];
+        one.loops.get(2).execute(() -> {
+            // The loop itself writes only after this task.
+            one.mesh.senderOf(2).load = new LoopLoad(System::nanoTime, System::nanoTime);
+            while (delivered.isEmpty()) {
+                one.mesh.send(group(2, 1), message);
+                LockSupport.parkNanos(LoopLoad.PERIOD_NANOS / 2);
+            }
+        });
 
-while (delivered.isEmpty()) {
-Thread.sleep(10);
-}
-assertThat(delivered.element().message()).isEqualTo(message);
-}
+        while (delivered.isEmpty()) {
+            Thread.sleep(10);
+        }
+        assertThat(delivered.element().message()).isEqualTo(message);
+    }
 
-@Test void aReplicaAndALaneThatHaveNeverTalkedAreConnectedBeforeTheyDo() throws Exception {
+    @Test
+    void aReplicaAndALaneThatHaveNeverTalkedAreConnectedBeforeTheyDo() throws Exception {
         open(two, 1);
         one.mesh.open(
                 Mailbox.Kind.LANE,

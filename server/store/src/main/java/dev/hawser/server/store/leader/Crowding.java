@@ -22,9 +22,9 @@ final class Crowding {
     private static final int MANY_GATEWAYS = 6;
 
     /** From so many times the threshold, the bytes of even a few hubs' feeds cost the leader more than its packets do. */
-private static final int VERY_BUSY_FACTOR = 10;
+    private static final int VERY_BUSY_FACTOR = 10;
 
-private final int threshold;
+    private final int threshold;
     private final BitSet gateways = new BitSet();
     private final int[] attemptsByWriter = new int[WRITER_SLOTS];
     private int writers;
@@ -52,10 +52,12 @@ private final int threshold;
     void tick(boolean isSoleGroup) {
         // It takes more to begin than to go on, or a load near the threshold would keep moving the hubs.
         long load = isSoleGroup ? (isCrowded ? 2 : 1) * commits : -1;
-boolean isBusy = load >= threshold;
+        boolean isBusy = load >= threshold;
         isPaced = isBusy && (isPaced ? 2 : 3) * frequentWriters <= writers;
         // A tiny threshold, as in the simulation, cannot demand more gateways than commits.
-        isCrowded = isPaced || load >= (long) VERY_BUSY_FACTOR * threshold || (isBusy && gateways.cardinality() >= Math.min(MANY_GATEWAYS, threshold));
+        isCrowded = isPaced
+                || load >= (long) VERY_BUSY_FACTOR * threshold
+                || (isBusy && gateways.cardinality() >= Math.min(MANY_GATEWAYS, threshold));
         gateways.clear();
         if (writers > 0) {
             Arrays.fill(attemptsByWriter, 0);

@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -29,6 +30,7 @@ final class Histories {
     private final VoteExchange exchange;
     private final Replica replica;
     private final int term;
+    private long ownEra;
 
     Histories(
             GroupContext context, GroupState state, Batcher batcher, VoteExchange exchange, Replica replica, int term) {
@@ -40,6 +42,11 @@ final class Histories {
         this.batcher = batcher;
     }
 
+    Command beginEra() {
+        ownEra = context.loop().random().nextLong() | 1;
+        return new Command.BeginEra(ownEra);
+    }
+
     /** Tells whether the message may be acted on. A hub's question for a round has only the hub's own bookmark, but an attempt may have
      * a forged one. */
     boolean admit(int server, ToGroup.Given given) {
@@ -48,7 +55,7 @@ final class Histories {
                 if (!context.roster().agreesWith(bookmark)) {
                     return false;
                 }
-            } else if (state.lacks(bookmark)) {
+            } else if (state.lacks(bookmark) && !isOnlyAhead(bookmark, given.message())) {
                 if (given.message() instanceof ToGroup.AskLatest) {
                     stopIfLost(bookmark, "gateway " + server);
                 } else if (given.message() instanceof ToGroup.Validate validate
@@ -59,6 +66,17 @@ final class Histories {
             }
         }
         return true;
+    }
+
+    /**
+     * A follower can feed a batch before this leader has applied it. The leader has still decided all of its own era, and these messages
+     * are answered only after a later batch, or with a no that is final.
+     */
+    private boolean isOnlyAhead(Bookmark bookmark, Message message) {
+        return bookmark.era() == ownEra
+                && (message instanceof ToGroup.Bundle
+                        || message instanceof ToGroup.AboutAttempt
+                        || message instanceof ToGroup.AskLatest);
     }
 
     /** The other groups may have prepared their parts, and would hold their views back until they gave up on this one. */
