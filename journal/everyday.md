@@ -17,3 +17,5 @@ Each of these was reported against some other product, and then found here. Time
 **A converter to a record** could have wrapped the record's codec. Its unknown fields would then be dropped on the way through the application's class. It borrows the record's shape instead, so the class follows the same rules.
 
 **A chart that repairs.** A StatefulSet replaces one pod and waits for it, and no pod is ready without a majority. Calling a pod ready once it has waited long would let a wrong certificate roll over a healthy cluster. A Helm hook would make every upgrade wait for a pod. So an ordinary job replaces the pods that are both outdated and not ready. It runs the new image, so a wrong image deletes nothing.
+
+**Pending writes** could be shown by running each body again on every new snapshot. An entry can arrive ahead of its outcome, though, and the body would then be applied twice. So a run's writes are laid on top only while its reads and guards hold, and while the keys that it wrote blindly are unchanged. The price is that a pending add vanishes for a moment if somebody else adds too.

@@ -26,6 +26,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly tickListeners = new Listeners();
   /** They are called at once, while the latest snapshot still has the share. */
   readonly beforeDeletion = new Set<() => void>();
+  /** They are called while the connection can still send. */
+  readonly beforeClose = new Set<() => void>();
   readonly connection: Connection;
   readonly requests: Requests;
   readonly openings: Openings;

@@ -170,3 +170,15 @@ export const refusalFor = (problem: Problem): Refused => refused(REFUSALS[proble
 export function errorFor(problem: Problem): HawserError {
   return problem.code === 'noSuchShare' ? new NoSuchShareError(problem.text) : new RefusedError(refusalFor(problem));
 }
+
+/** A transaction has required a lease that is not held. It has changed nothing. */
+export class LeaseLostError extends HawserError {
+  override name = 'LeaseLostError';
+
+  constructor(
+    readonly share: string,
+    readonly key: string,
+  ) {
+    super(`The lease on ${share}:${key} has ended, or was never acquired.`);
+  }
+}

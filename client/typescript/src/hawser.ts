@@ -17,6 +17,8 @@ import { consumersIn, Feed, type FeedConsumer, type FeedOptions } from './feed.j
 import { Handle } from './handle.js';
 import { requireWellFormed } from './kernel/keys.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
+import type { SharedMap } from './collections/map.js';
+import { Lease } from './lease.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
@@ -27,6 +29,7 @@ import { type Changes, copyBefore, type ReadContext, type Snapshot } from './vie
 import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQueries } from './watch/live-queries.js';
 import { LiveQuery, type QueryResult } from './watch/live-query.js';
+import { PendingView } from './watch/pending-view.js';
 import { parseId, type TransactionId } from './wire/id.js';
 
 const DEFAULT_DEADLINE_MS = 10_000;
@@ -55,7 +58,11 @@ export interface ShareLocation {
 /** A connection to a cluster, with a live copy of each open share. One serves a whole page or process. */
 export class Hawser extends Handle {
   /** @internal */
-  readonly queries = new LiveQueries(() => this.snapshot());
+  readonly queries = new LiveQueries(() => this.#pending.latest);
+  readonly #pending = new PendingView(
+    () => this.#engine.views.latest,
+    () => this.#engine.viewListeners.notify(),
+  );
   readonly #engine: Engine;
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
@@ -287,7 +294,8 @@ export class Hawser extends Handle {
     requireWellFormed(label);
     if (longRunning && !(longRunning.bodyMs > 0)) throw new RangeError('longRunning.bodyMs must be positive.');
     const deadlineMs = options.deadlineMs ?? this.#deadlineMs + (longRunning?.bodyMs ?? 0);
-    return this.#engine.calls.run(body, { ...options, deadlineMs });
+    const commit = (each: typeof body) => this.#engine.calls.run(each, { ...options, deadlineMs });
+    return options.optimistic ? this.#pending.show(body, commit) : commit(body);
   }
 
   /**
@@ -366,10 +374,13 @@ export class Hawser extends Handle {
     listener: (result: T) => void,
     onNoResult: (obstacle: unknown) => void = () => listener(undefined as T),
   ): Unsubscribe {
+    requireOutsideBody('A body cannot start a live query, as it may run again.');
     const live = new LiveQuery(query);
     let delivered: QueryResult<T> | undefined;
     const deliver = (result: QueryResult<T>) => {
-      if (result === delivered) return;
+      const isSameFiltered =
+        result.value instanceof Map && Object.isFrozen(result.value) && result.value === delivered?.value;
+      if (result === delivered || isSameFiltered) return;
       delivered = result;
       if ('obstacle' in result) onNoResult(result.obstacle);
       else listener(result.value);
@@ -386,6 +397,11 @@ export class Hawser extends Handle {
     };
     refresh();
     return this.queries.add(live, refresh);
+  }
+
+  /** Returns a lease on a key, which a transaction can then acquire. Its entry outlasts the last word from this process by `ttlMs`. */
+  lease<K, V>(map: SharedMap<K, V>, key: K, { ttlMs = 5000 } = {}): Lease<V> {
+    return new Lease(this.#engine, map as SharedMap<unknown, V>, key, ttlMs);
   }
 
   /** Calls the listener after each change of `state` from now on. */
@@ -405,6 +421,7 @@ export class Hawser extends Handle {
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
     const { connection, ids } = this.#engine;
+    this.#engine.beforeClose.forEach((close) => close());
     const last = ids.lastAcknowledgement();
     if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
     connection.close('The connection has been closed.');

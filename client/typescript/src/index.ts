@@ -1,5 +1,6 @@
 export type { SharedCollection } from './collections/collection.js';
 export type { SharedCounter } from './collections/counter.js';
+export type { Filter } from './collections/filter.js';
 export type { SharedList } from './collections/list.js';
 export { type EntryChange, follow, type SharedMap } from './collections/map.js';
 export type { Index } from './collections/local-index.js';
@@ -29,6 +30,7 @@ export {
   HawserError,
   InDoubtError,
   KeyOccupiedError,
+  LeaseLostError,
   MappingError,
   NoSuchShareError,
   NotRetainedError,
@@ -41,6 +43,7 @@ export {
 export type { FeedChange, FeedCommit } from './feed-commit.js';
 export type { Feed, FeedBatch, FeedConsumer, FeedOptions } from './feed.js';
 export { type ConnectOptions, Hawser, type ShareLocation } from './hawser.js';
+export type { Lease } from './lease.js';
 export type {
   Aborted,
   AbortReason,

@@ -16,7 +16,10 @@ import {
 import { ShareDeletedError } from './errors.js';
 import type { ConnectionState } from './connection/connection.js';
 import { type ConnectOptions, Hawser } from './hawser.js';
+import type { SharedMap } from './collections/map.js';
 import type { Share } from './share.js';
+import { keyOfBytes } from './kernel/keys.js';
+import { encodeContent } from './values/values.js';
 import type { ReadContext } from './view/snapshot.js';
 import { LiveQuery } from './watch/live-query.js';
 
@@ -121,6 +124,41 @@ export function useLiveQuery<T>(
   const subscribe = useCallback((onChange: () => void) => hawser.queries.add(live, onChange), [hawser, live]);
   const read = () => hawser.queries.resultOf(live).value;
   return useSyncExternalStore(subscribe, read, read);
+}
+
+/** Holds an entry under a lease while the component is mounted, and tells whether it does. It tries again whenever the key is free. */
+export function usePresence<K, V>(
+  hawser: Hawser,
+  map: SharedMap<K, V>,
+  key: K,
+  value: V,
+  { ttlMs = 5000 } = {},
+): boolean {
+  const entry = map.ref(key);
+  const { value: lease, error } = useOpened(
+    async () => hawser.lease(map, key, { ttlMs }),
+    [hawser, entry.share, entry.key, ttlMs],
+  );
+  const isHeld = useLiveQuery(hawser, (now) => lease?.isHeld(now), [lease]) ?? false;
+  const isTaken = useLiveQuery(hawser, (now) => map.has(now, key), [lease]);
+  const content = keyOfBytes(encodeContent(value));
+  useEffect(() => {
+    if (!lease || (isTaken && !isHeld)) return;
+    let isWanted = true;
+    const acquire = () => {
+      if (!isWanted || hawser.state === 'closed') return;
+      hawser
+        .transact((tx) => isWanted && lease.tryAcquire(tx, value))
+        .catch((failure: unknown) => {
+          console.warn('A Hawser presence could not be shown, and is tried again.', failure);
+          setTimeout(acquire, ttlMs);
+        });
+    };
+    acquire();
+    return () => void (isWanted = false);
+  }, [lease, isTaken, isHeld, content]);
+  if (error) throw error;
+  return isHeld;
 }
 
 /** Returns the names of the open shares that are out of the view, because their group is down or cannot be reached. */

@@ -168,6 +168,7 @@ const toGateway: ToGateway[] = [
   { kind: 'stay' },
   { kind: 'overloaded' },
   { kind: 'mayFallSilent', micros: 70_000 },
+  { kind: 'keepLease', share: 'yard', token: -42n, ends: true },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },

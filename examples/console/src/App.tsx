@@ -1,22 +1,25 @@
 import { useConnectionState } from '@hawser/client/react';
+import { useState } from 'react';
 import { ClusterPanel } from './cluster/ClusterPanel';
 import { CutOffBanner, Header } from './Header';
 import { PortMap } from './map/PortMap';
 import { MoveLog } from './moves/MoveLog';
 import { useMoves } from './moves/useMoves';
+import type { Area } from './port/model';
 import type { Port } from './port/port';
 import { CraneSchedule } from './schedule/CraneSchedule';
 
 export function App({ port }: { port: Port }) {
   const state = useConnectionState(port.hawser);
   const [moves, startMove] = useMoves(port);
+  const [lookingAt, setLookingAt] = useState<Area>();
   const berths = port.areas.filter((area) => area.layout.kind === 'BERTH');
   return (
     <div className="app" data-state={state}>
-      <Header port={port} state={state} />
+      <Header port={port} state={state} lookingAt={lookingAt} />
       <main className="panel map-panel">
         <CutOffBanner hawser={port.hawser} state={state} />
-        <PortMap port={port} moves={moves} onMove={startMove} />
+        <PortMap port={port} onLook={setLookingAt} onMove={startMove} />
       </main>
       <aside>
         <section className="panel">

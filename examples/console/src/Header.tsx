@@ -1,7 +1,9 @@
 import type { ConnectionState, Hawser } from '@hawser/client';
 import { useSnapshotAge, useUnavailableShares } from '@hawser/client/react';
 import { useState } from 'react';
+import { Colleagues } from './Colleagues';
 import logo from './logo.svg';
+import type { Area } from './port/model';
 import type { Port } from './port/port';
 
 const STATE_NAMES = { connected: 'Live', degraded: 'Degraded', disconnected: 'Cut off', closed: 'Closed' };
@@ -12,7 +14,15 @@ const TROUBLES = {
   closed: 'The connection has ended, so load the page again.',
 };
 
-export function Header({ port, state }: { port: Port; state: ConnectionState }) {
+export function Header({
+  port,
+  state,
+  lookingAt,
+}: {
+  port: Port;
+  state: ConnectionState;
+  lookingAt: Area | undefined;
+}) {
   const [isPlugged, setPlugged] = useState(true);
   const toggle = () => {
     port.cable.setPlugged(!isPlugged);
@@ -28,6 +38,7 @@ export function Header({ port, state }: { port: Port; state: ConnectionState }) 
         <i /> <b>{STATE_NAMES[state]}</b> snapshot age <Age hawser={port.hawser} />
       </div>
       <button onClick={toggle}>{isPlugged ? 'Pull the cable' : 'Plug back in'}</button>
+      <Colleagues port={port} lookingAt={lookingAt} />
       <div className="planner">
         <i>{port.planner.charAt(0)}</i> {port.planner}
       </div>

@@ -111,6 +111,18 @@ test('cut off, a page shows its age and refuses moves, and then catches up', asy
   expect((await ada.boxesIn(CUSTOMS)).get(mine![0])).toBe(mine![1]);
 });
 
+test('a page shows where the others look, until they leave', async () => {
+  const cy = await Planner.sitDown(browser, address, 'Cy');
+  const others = async () => (await ada.page.locator('.colleague').allInnerTexts()).join();
+
+  await cy.page.locator(`[data-share="${RAIL}"] .slot`).first().hover({ force: true });
+  await expect.poll(others).toContain('Cy at Rail siding');
+  await cy.leave();
+
+  await expect.poll(others).not.toContain('Cy');
+  expect(await others()).not.toContain('Ada');
+});
+
 test('the button cuts a page off too', async () => {
   await bo.page.getByRole('button', { name: 'Pull the cable' }).click();
   await bo.page.getByRole('alert').waitFor();

@@ -35,7 +35,7 @@ export class Planner {
 
   /** Returns the containers of a share by their places, as the page's snapshot has them. */
   async boxesIn(share: string): Promise<Map<string, string>> {
-    const boxes = this.page.locator(`.box[data-place^="${share}"]`);
+    const boxes = this.page.locator(`.box:not(.pending)[data-place^="${share}"]`);
     return new Map(
       await boxes.evaluateAll((all) => all.map(({ dataset }) => [dataset.place!, dataset.number!] as const)),
     );

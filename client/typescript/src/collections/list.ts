@@ -1,8 +1,9 @@
 import type { UpdateResult } from '../compute/results.js';
 import type { Update } from '../compute/update.js';
 import { KeyOccupiedError } from '../errors.js';
-import { NO_BYTES, readFields } from '../kernel/fields.js';
-import { type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
+import { NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
+import { bytesOfKey, type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
+import { put, remove, scan, type Tree } from '../kernel/tree.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
@@ -133,6 +134,19 @@ export class SharedList<V> extends SharedCollection {
 
 /** The field's first byte is padding, since an id may be empty and a field may not. */
 const elementIn = (position: Uint8Array): Key => keyOfBytes((readFields(position).get('e') ?? NO_BYTES).subarray(1));
+
+/** Returns the objects with a list's positions in the order that some writes lead to. They are numbered anew, and serve only to be read. */
+export function withOrderAfter(tree: Tree, list: Key, writes: readonly Write[]): Tree {
+  const positions = scan(tree, withPrefix(list + ListPart.positions));
+  const order = positions.map(({ object }) => elementIn(object));
+  for (const write of writes) replay(order, write);
+  for (const { key } of positions) tree = remove(tree, key);
+  for (const [place, element] of order.entries()) {
+    const key = list + ListPart.positions + String(place).padStart(10, '0');
+    tree = put(tree, key, writeFields(new Map([['e', bytesOfKey(`\0${element}`)]])));
+  }
+  return tree;
+}
 
 /** Does to an order what the leader will do. Only the leader needs to know how positions are numbered. */
 function replay(order: Key[], write: Write): void {

@@ -32,6 +32,7 @@ export class Index<A, K, V> extends Handle {
   readonly #attributeByKey = new Map<Key, string>();
   readonly #leftOut = new Map<Key, MappingError>();
   #indexed: Tree;
+  #revision = 0;
 
   /** @internal */
   constructor(source: Source<K, V>, attributeOf: (value: V) => A | null | undefined) {
@@ -70,6 +71,12 @@ export class Index<A, K, V> extends Handle {
     return new Map([...this.#leftOut.keys()].sort().map((key) => [this.#source.keyAt(key), this.#leftOut.get(key)!]));
   }
 
+  /** @internal Returns a number that changes whenever an entry joins the index, leaves it or changes in it. This reads the whole map. */
+  revisionIn(context: ReadContext): number {
+    this.#moveTo(context).dependOn(this.#source.range);
+    return this.#revision;
+  }
+
   #keysWith(attribute: A): Key[] {
     return [...(this.#keysByAttribute.get(contentOf(attribute)) ?? [])];
   }
@@ -100,6 +107,7 @@ export class Index<A, K, V> extends Handle {
       const attribute = this.#attributeOf(this.#source.decode({ key, object }));
       if (isNull(attribute)) return;
       const content = contentOf(attribute);
+      this.#revision++;
       this.#attributeByKey.set(key, content);
       this.#keysByAttribute.set(content, (this.#keysByAttribute.get(content) ?? new Set()).add(key));
     } catch (cause) {
@@ -111,6 +119,7 @@ export class Index<A, K, V> extends Handle {
     this.#leftOut.delete(key);
     const content = this.#attributeByKey.get(key);
     if (content === undefined) return;
+    this.#revision++;
     this.#attributeByKey.delete(key);
     const keys = this.#keysByAttribute.get(content)!;
     keys.delete(key);

@@ -8,9 +8,10 @@ import { checkedKey, describeKey, type KeyCodec } from '../values/collection-key
 import { decodeAt } from '../values/objects.js';
 import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import { Ref } from '../values/types.js';
-import type { ShareCopy } from '../view/share-copy.js';
+import { PENDING_MARK, type ShareCopy } from '../view/share-copy.js';
 import { type Changes, copyBefore, type ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
+import { Filter } from './filter.js';
 import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
 import { ShareIdentity } from '../view/share-identity.js';
@@ -151,6 +152,16 @@ export class SharedMap<K, V> extends SharedCollection {
       keyAt: (stored: Key) => this.#decode(stored),
     };
     return new Index(source, attribute);
+  }
+
+  /** Makes a view of the entries that pass a pure test. Keep it, as you would an index. */
+  filter(test: (value: V) => boolean): Filter<K, V> {
+    return new Filter(this.index((value) => (test(value) ? true : undefined)));
+  }
+
+  /** Tells a live query whether an optimistic transaction that it sees has written or deleted the key. */
+  isPending(context: ReadContext, key: K): boolean {
+    return this.reader(context).get(PENDING_MARK + this.#encode(key)) !== undefined;
   }
 
   /** Returns the keys that were added, changed or deleted, or went into doubt or came out of it. Reading one may throw `InDoubtError`. */

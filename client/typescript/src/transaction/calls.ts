@@ -29,6 +29,8 @@ const ROUND_TRIPS_FOR_A_MOVE = 9;
 export interface TransactionOptions {
   /** Names the transaction in the cluster's list of hot objects. It has at most 64 characters. */
   readonly label?: string;
+  /** Has this connection's live queries show the writes at once, as pending, until the transaction is in the view or has failed. */
+  readonly optimistic?: boolean;
   /** How long it may run again, wait and reconnect. The default is the connection's. */
   readonly deadlineMs?: number;
   /** Is told the commit's time as soon as it is durable. On a slow link that is well before the view has it, and the call ends. */

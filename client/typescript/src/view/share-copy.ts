@@ -11,6 +11,9 @@ import { readSpan } from '../wire/attempt.js';
 import { readId, type TransactionId } from '../wire/id.js';
 import type { ShareIdentity } from './share-identity.js';
 
+/** A pending view has an empty object under this and each key that a pending transaction writes. No collection's name has that byte. */
+export const PENDING_MARK: Key = '\xfe';
+
 const ALL_KEYS: KeyRange = { from: '', to: '\u0100' };
 const FEW_KEYS = 16;
 const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };

@@ -94,6 +94,11 @@ export class Snapshot extends Handle implements ReadContext {
   }
 
   /** @internal */
+  withCopies(copies: ReadonlyMap<string, ShareCopy>): Snapshot {
+    return new Snapshot(this.time, copies, this.freshAt, this.#unavailable);
+  }
+
+  /** @internal */
   without(share: string): Snapshot {
     const copies = new Map([...this.copies].filter(([name]) => name !== share));
     const unavailable = this.#unavailable.filter(({ name }) => name !== share);

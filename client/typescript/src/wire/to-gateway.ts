@@ -67,6 +67,7 @@ export type ToGateway =
   | { kind: 'stay' }
   | { kind: 'overloaded' }
   | { kind: 'mayFallSilent'; micros: number }
+  | { kind: 'keepLease'; share: string; token: bigint; ends: boolean }
   | { kind: 'have'; view: number }
   | { kind: 'askExcerpt'; view: number }
   | { kind: 'hurry'; time: number }
@@ -193,6 +194,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(35);
     case 'mayFallSilent':
       return out.byte(43).varint(message.micros);
+    case 'keepLease':
+      return out.byte(121).string(message.share).i64(message.token).byte(Number(message.ends));
     case 'have':
       return out.byte(14).varint(message.view);
     case 'askExcerpt':

@@ -9,7 +9,7 @@ interface Props {
   number: string;
   line: string;
   isRefrigerated: boolean;
-  /** The slot that the snapshot has it in, which is not where it is drawn while it is dragged or pending. */
+  /** Its slot, which is not where it is drawn while it is dragged. */
   place: string;
   x: number;
   y: number;

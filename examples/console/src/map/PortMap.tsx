@@ -1,8 +1,7 @@
 import { useLiveQuery, useUnavailableShares } from '@hawser/client/react';
-import { type PointerEvent, useMemo, useState } from 'react';
-import { isUnderWay, type Order } from '../moves/move';
-import type { Move } from '../moves/useMoves';
-import { isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
+import { type PointerEvent, useEffect, useMemo, useState } from 'react';
+import type { Order } from '../moves/move';
+import { type Area, isSamePlace, LINE_COLOURS, nameOf, type Place } from '../port/model';
 import type { Port } from '../port/port';
 import { BoxShape, DRAGGED_ID } from './BoxShape';
 import { Geometry, MAP_WIDTH, type Point, SLOT } from './geometry';
@@ -15,11 +14,11 @@ function pointOf(event: PointerEvent<SVGSVGElement>): Point {
 
 export function PortMap({
   port,
-  moves,
+  onLook,
   onMove,
 }: {
   port: Port;
-  moves: readonly Move[];
+  onLook: (area: Area) => void;
   onMove: (order: Order) => void;
 }) {
   const { hawser, areas } = port;
@@ -29,13 +28,13 @@ export function PortMap({
   const [pointer, setPointer] = useState<Point>();
   const [held, setHeld] = useState<Standing>();
 
-  const pending = new Map(moves.filter(isUnderWay).map((move) => [move.box.number, move]));
   const standingAt = (place?: Place) => place && standings.find((standing) => isSamePlace(standing.place, place));
   const pointedAt = pointer && geometry.placeAt(pointer);
+  useEffect(() => pointedAt && onLook(pointedAt.area), [pointedAt?.area]);
 
   const pickUp = (event: PointerEvent<SVGSVGElement>) => {
     const standing = standingAt(geometry.placeAt(pointOf(event)));
-    if (event.button !== 0 || !standing || pending.has(standing.box.number)) return;
+    if (event.button !== 0 || !standing || standing.isPending) return;
     event.currentTarget.setPointerCapture(event.pointerId);
     setPointer(pointOf(event));
     setHeld(standing);
@@ -64,10 +63,8 @@ export function PortMap({
     if (pointer && number === held?.box.number) {
       return shapeOf(standing, { x: pointer.x - SLOT.width / 2, y: pointer.y - SLOT.height / 2 }, 'dragged');
     }
-    const move = pending.get(number);
-    return shapeOf(standing, geometry.cornerOf(move?.to ?? standing.place), move ? 'pending' : 'resting');
+    return shapeOf(standing, geometry.cornerOf(standing.place), standing.isPending ? 'pending' : 'resting');
   });
-  const origins = [...(held ? [held.place] : []), ...[...pending.values()].map((move) => move.from)];
 
   return (
     <>
@@ -86,9 +83,7 @@ export function PortMap({
         {inDoubt.map((place) => (
           <rect key={nameOf(place)} className="doubt" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
         ))}
-        {origins.map((place, i) => (
-          <rect key={i} className="origin" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
-        ))}
+        {held && <rect className="origin" rx={3} {...geometry.cornerOf(held.place)} {...SLOT} />}
         {shapes}
         {held && <use href={`#${DRAGGED_ID}`} />}
         {held && pointedAt && (

@@ -4,6 +4,7 @@ import { type Area, type Box, type Place, slotAt } from '../port/model';
 export interface Standing {
   readonly box: Box;
   readonly place: Place;
+  readonly isPending: boolean;
 }
 
 /** What one snapshot says of the slots. One that is in neither list is empty, or in a share that is unavailable. */
@@ -16,7 +17,8 @@ export function survey(now: ReadContext, areas: readonly Area[]): Survey {
   const found: Survey = { standings: [], inDoubt: [] };
   for (const area of areas) {
     try {
-      for (const [slot, box] of area.slots.scan(now)) found.standings.push({ box, place: { area, slot } });
+      for (const [slot, box] of area.slots.scan(now))
+        found.standings.push({ box, place: { area, slot }, isPending: area.slots.isPending(now, slot) });
     } catch (failure) {
       // One slot in doubt fails the whole scan, and must not take the others off the map.
       if (failure instanceof InDoubtError) surveySlotBySlot(now, area, found);
@@ -34,7 +36,7 @@ function surveySlotBySlot(now: ReadContext, area: Area, found: Survey): void {
       const place = { area, slot: slotAt(bay, row) };
       try {
         const box = area.slots.get(now, place.slot);
-        if (box) found.standings.push({ box, place });
+        if (box) found.standings.push({ box, place, isPending: area.slots.isPending(now, place.slot) });
       } catch (failure) {
         if (!(failure instanceof InDoubtError)) throw failure;
         found.inDoubt.push(place);

@@ -11,33 +11,22 @@ export interface Order {
 export interface Progress {
   readonly status: 'pending' | 'confirmed' | 'rolledBack' | 'refused' | 'unknown';
   readonly detail: string;
-  /** Whether the move is durable, while this page's snapshot is still from before it. */
-  readonly isAheadOfView?: boolean;
 }
-
-const CATCH_UP_POLL_MS = 50;
-
-/** Tells whether the map must draw the container at the move's target, although its snapshot may have it elsewhere. */
-export const isUnderWay = ({ status, isAheadOfView }: Progress) => status === 'pending' || isAheadOfView;
 
 /** Moves a container between two slots, in one share or in two, and reports each step. */
 export async function move({ hawser, planner }: Port, order: Order, report: (progress: Progress) => void) {
   report({ status: 'pending', detail: 'Waiting for the cluster' });
   const startMs = performance.now();
-  const outcome = await hawser.tryTransact((tx) => tryMove(tx, order, planner), { label: 'planner' });
-  const committed = async (time: number, detail: string) => {
+  const outcome = await hawser.tryTransact((tx) => tryMove(tx, order, planner), { label: 'planner', optimistic: true });
+  const committed = (detail: string) => {
     const obstacle = 'value' in outcome && outcome.value;
-    if (obstacle) return report({ status: 'rolledBack', detail: obstacle });
-    const isAheadOfView = () => hawser.snapshot().time < time;
-    if (isAheadOfView()) report({ status: 'confirmed', detail: 'Durable. This page is behind', isAheadOfView: true });
-    while (isAheadOfView()) await new Promise((resume) => setTimeout(resume, CATCH_UP_POLL_MS));
-    report({ status: 'confirmed', detail });
+    report(obstacle ? { status: 'rolledBack', detail: obstacle } : { status: 'confirmed', detail });
   };
 
   switch (outcome.status) {
     case 'committed': {
       const tookMs = Math.round(performance.now() - startMs);
-      return committed(outcome.time, outcome.visible ? `Durable and visible in ${tookMs} ms` : 'Durable');
+      return committed(outcome.visible ? `Durable and visible in ${tookMs} ms` : 'Durable. This page is behind');
     }
     case 'aborted':
       return report({ status: 'rolledBack', detail: 'The slots stayed busy for too long' });
@@ -49,8 +38,7 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
     case 'unknown': {
       report({ status: 'pending', detail: 'The answer was lost. Finding out what happened' });
       const resolution = await settle(hawser, outcome.id);
-      if (resolution.status === 'committed')
-        return committed(resolution.time, 'It had committed before the link broke');
+      if (resolution.status === 'committed') return committed('It had committed before the link broke');
       if (resolution.status === 'nothingWritten')
         return report({ status: 'rolledBack', detail: 'The link broke before it could commit' });
       return report({ status: 'unknown', detail: 'The cluster no longer remembers. See the map' });

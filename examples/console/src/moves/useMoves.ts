@@ -1,6 +1,6 @@
 import { useCallback, useRef, useState } from 'react';
 import type { Port } from '../port/port';
-import { isUnderWay, move, type Order, type Progress } from './move';
+import { move, type Order, type Progress } from './move';
 
 const KEPT_MOVES = 30;
 
@@ -19,7 +19,7 @@ export function useMoves(port: Port): [Move[], (order: Order) => void] {
         setMoves((earlier) =>
           [{ ...order, ...progress, serial }, ...earlier.filter((other) => other.serial !== serial)]
             .sort((a, b) => b.serial - a.serial)
-            .filter((kept, i) => i < KEPT_MOVES || isUnderWay(kept)),
+            .slice(0, KEPT_MOVES),
         ),
       );
     },

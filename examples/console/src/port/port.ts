@@ -1,4 +1,4 @@
-import { Hawser } from '@hawser/client';
+import { Hawser, type SharedMap } from '@hawser/client';
 import { Cable } from './cable';
 import { type Area, areaIn, type Layout } from './model';
 
@@ -7,6 +7,7 @@ export interface Port {
   readonly hawser: Hawser;
   readonly areas: readonly Area[];
   readonly planner: string;
+  readonly viewers: SharedMap<string, { planner: string; lookingAt: string }>;
   readonly cable: Cable;
 }
 
@@ -22,5 +23,5 @@ export async function openPort(planner: string): Promise<Port> {
   const hawser = await Hawser.connect(gateways, { token, openSocket: (url) => cable.open(url) });
   const shares = await hawser.open(await hawser.list('port/'));
   const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
-  return { hawser, areas, planner, cable };
+  return { hawser, areas, planner, viewers: shares[0]!.map('viewers'), cable };
 }

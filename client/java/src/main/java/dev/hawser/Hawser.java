@@ -1,6 +1,7 @@
 package dev.hawser;
 
 import dev.hawser.net.ClientExecutors;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -298,6 +299,13 @@ public interface Hawser extends AutoCloseable {
             Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
         return liveQuery(ClientExecutors.forBlocking(), query, listener);
     }
+
+    /**
+     * Returns a lease on a key, which a transaction can then acquire. It does not block.
+     *
+     * @param timeToLive how long the entry outlasts the last word from this process: from 2 seconds to a day
+     */
+    <K, V> Lease<V> lease(SharedMap<K, V> map, K key, Duration timeToLive);
 
     /** Returns the state of the connection now. */
     ConnectionState state();

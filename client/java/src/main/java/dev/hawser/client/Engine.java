@@ -49,6 +49,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     final Bodies bodies;
     final Questions questions;
     final Fetcher fetcher;
+    final Leases leases;
     final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
@@ -78,6 +79,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
+        leases = new Leases(loop, inbox, connection::send, ids::newToken);
         fetcher = new Fetcher(questions::fetch, mayBlock);
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, fetcher, completions);
         bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
@@ -92,6 +94,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         if (connection.state() == ConnectionState.CLOSED) {
             return;
         }
+        leases.closeAll();
         ids.lastAcknowledgement().ifPresent(connection::send);
         connection.close(why);
         shortcuts.closeAll();
@@ -166,6 +169,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         openings.onWelcome();
         outages.onWelcome();
         calls.onWelcome();
+        leases.onWelcome();
         connected.complete(null);
     }
 
@@ -244,6 +248,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     public void onTick() {
         watchers.retryRejected();
         views.onTick();
+        leases.onTick();
     }
 
     @Override

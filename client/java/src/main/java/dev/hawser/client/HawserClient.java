@@ -5,12 +5,14 @@ import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
+import dev.hawser.Lease;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
+import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.StageListener;
 import dev.hawser.Subscription;
@@ -21,12 +23,14 @@ import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -333,6 +337,11 @@ public final class HawserClient implements Hawser {
     public <T extends @Nullable Object> Subscription liveQuery(
             Executor executor, Function<Snapshot, T> query, Consumer<? super @Nullable T> listener) {
         return engine.watchers.liveQuery(Objects.requireNonNull(executor), query, listener, engine.views::latest);
+    }
+
+    @Override
+    public <K, V> Lease<V> lease(SharedMap<K, V> map, K key, Duration timeToLive) {
+        return engine.leases.on((StoredRef<V>) map.ref(key), timeToLive);
     }
 
     @Override

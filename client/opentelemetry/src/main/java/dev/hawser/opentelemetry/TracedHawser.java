@@ -4,11 +4,13 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
+import dev.hawser.Lease;
 import dev.hawser.Outcome;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
+import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
 import dev.hawser.Transaction;
@@ -16,6 +18,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Watcher;
 import io.opentelemetry.api.trace.Tracer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -194,6 +197,11 @@ final class TracedHawser implements Hawser {
     @Override
     public Subscription watch(Executor executor, Watcher watcher) {
         return hawser.watch(executor, watcher);
+    }
+
+    @Override
+    public <K, V> Lease<V> lease(SharedMap<K, V> map, K key, Duration timeToLive) {
+        return hawser.lease(map, key, timeToLive);
     }
 
     @Override

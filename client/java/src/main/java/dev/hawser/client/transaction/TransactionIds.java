@@ -38,6 +38,7 @@ public final class TransactionIds {
     private final Set<Long> ownOrigins = new LinkedHashSet<>();
     private final Set<TxId> unused = new LinkedHashSet<>();
     private final Set<TxId> usedForOthers = new LinkedHashSet<>();
+    private final AtomicLong tokens = new AtomicLong();
     private final AtomicLong lastBirth = new AtomicLong();
     private volatile Origin origin = new Origin(0, 0);
     private volatile Acknowledgements acknowledgements = new Acknowledgements(0, 0);
@@ -103,6 +104,11 @@ public final class TransactionIds {
         TxId id = mint();
         remember(unused, id, MAX_UNUSED);
         return toPublic(id);
+    }
+
+    /** Returns a number that is as unlikely to be another process's as an origin is. */
+    public long newToken() {
+        return origin.number + tokens.incrementAndGet();
     }
 
     /** Tells whether the id claims a birth long after any time heard of, as a mistyped one may. */

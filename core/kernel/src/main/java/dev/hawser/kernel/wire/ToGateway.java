@@ -139,6 +139,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Tells a share's leader that the holder of a lease is alive, or that it gives the lease up. It gets no answer. */
+    record KeepLease(String share, long token, boolean ends) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(121).writeString(share).writeLong(token).writeBoolean(ends);
+        }
+    }
+
     /** Takes a share out of the view. Frames already under way may still mention it. */
     record Close(int share) implements ToGateway {
         @Override
@@ -552,6 +560,7 @@ public sealed interface ToGateway extends Message {
             case 41 -> readHelloWithBookmarks(in);
             case 120 -> readHelloWithVersions(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
+            case 121 -> new KeepLease(in.readString(), in.readLong(), in.readBoolean());
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(readAttempt.apply(in));

@@ -148,6 +148,7 @@ class WireVectorsTest {
         messages.put("stay", new ToGateway.Stay());
         messages.put("overloaded", new ToGateway.Overloaded());
         messages.put("mayFallSilent", new ToGateway.MayFallSilent(70_000));
+        messages.put("keepLease", new ToGateway.KeepLease("yard", -42, true));
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));

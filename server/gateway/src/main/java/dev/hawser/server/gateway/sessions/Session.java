@@ -25,6 +25,7 @@ import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.turns.TurnTaker;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import java.util.Set;
@@ -153,6 +154,8 @@ final class Session implements Caller, Fetches.Reader {
             referrals.onSharesChanged();
         } else if (message instanceof ToGateway.SetAside aside) {
             frames.setAside(aside.shares());
+        } else if (message instanceof ToGateway.KeepLease keep) {
+            keepLease(keep);
         } else if (message instanceof ToGateway.Renew renew) {
             renew(renew.token());
         } else {
@@ -204,6 +207,13 @@ final class Session implements Caller, Fetches.Reader {
             services.commits().submit(committer, submit, bytes, services.turns().ifDenied(turnTaker, submit, bytes));
         } else {
             send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
+        }
+    }
+
+    private void keepLease(ToGateway.KeepLease keep) {
+        ShareEntry share = services.catalog().share(keep.share());
+        if (share != null && identity.may(Right.WRITE, share.name())) {
+            services.routes().send(share.group(), new ToGroup.KeepLease(share.id(), keep.token(), keep.ends()));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
@@ -26,6 +27,7 @@ import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.history.ReplicaHistory;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -368,6 +370,17 @@ public final class GroupState extends GroupView {
         return new Heap.Use(
                 heldBytes() - deleteBytes,
                 2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
+    }
+
+    /** Returns the shares that have an object in the range, in no order. */
+    public List<Integer> sharesWithAnyOf(KeyRange range) {
+        List<Integer> found = new ArrayList<>();
+        shares().forEach((id, share) -> {
+            if (share.objects().firstIn(range) != null) {
+                found.add(id);
+            }
+        });
+        return found;
     }
 
     public int shareCount() {

@@ -1,0 +1,96 @@
+import { SharedMap } from './collections/map.js';
+import type { Engine } from './engine.js';
+import { LeaseLostError } from './errors.js';
+import { Handle } from './handle.js';
+import { bytesOfKey } from './kernel/keys.js';
+import type { Transaction } from './transaction/draft.js';
+import { describeKey, KEY_CODECS } from './values/collection-keys.js';
+import { ShareIdentity } from './view/share-identity.js';
+import type { ReadContext } from './view/snapshot.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
+
+const MIN_TTL_MS = 2000;
+const MAX_TTL_MS = 86_400_000;
+const MAX_KEY_BYTES = 500;
+const WORDS_PER_TTL = 8;
+
+/**
+ * A claim on one key of a map, whose entry ends with this process. While the lease is open the connection keeps it alive, which takes no
+ * commit. The cluster deletes the entry when the lease or its connection is closed, or has not been heard of for its time to live.
+ *
+ * A process can be frozen for longer than that without knowing. So whatever only the holder may do must `require` the lease.
+ */
+export class Lease<V> extends Handle {
+  readonly #map: SharedMap<unknown, V>;
+  readonly #key: unknown;
+  readonly #notes: SharedMap<string, { token: number | bigint; ttlMs: number }>;
+  readonly #noteKey: string;
+  readonly #token = crypto.getRandomValues(new BigInt64Array(1))[0]!;
+  #end: (() => void) | undefined;
+
+  /** @internal */
+  constructor(
+    engine: Engine,
+    map: SharedMap<unknown, V>,
+    key: unknown,
+    readonly ttlMs: number,
+  ) {
+    super();
+    const entry = map.ref(key);
+    if (!Number.isInteger(ttlMs) || ttlMs < MIN_TTL_MS || ttlMs > MAX_TTL_MS) {
+      throw new RangeError(`A lease's time to live is a whole number from ${MIN_TTL_MS} ms to a day, not ${ttlMs}.`);
+    }
+    if (entry.key.length > MAX_KEY_BYTES)
+      throw new RangeError(`A lease's key takes at most ${MAX_KEY_BYTES} bytes with its map's name.`);
+    [this.#map, this.#key, this.#noteKey] = [map, key, bytesToHex(bytesOfKey(entry.key))];
+    this.#notes = new SharedMap(new ShareIdentity(entry.share, entry.generation, true), '$leases', KEY_CODECS.string);
+
+    const word = { kind: 'keepLease', share: entry.share, token: this.#token } as const;
+    let dueAtMs = 0;
+    const keep = () => {
+      if (performance.now() < dueAtMs) return;
+      dueAtMs = performance.now() + ttlMs / WORDS_PER_TTL;
+      engine.connection.send({ ...word, ends: false });
+    };
+    const [stopKeeping, close] = [engine.tickListeners.add(keep), () => this.close()];
+    engine.beforeClose.add(close);
+    this.#end = () => {
+      stopKeeping();
+      engine.beforeClose.delete(close);
+      engine.connection.sendAtOnce({ ...word, ends: true });
+    };
+  }
+
+  /** Puts the value, unless the key has an entry that is not this lease's, and tells whether it has. A lease that was lost can be acquired again. */
+  tryAcquire(tx: Transaction, value: V): boolean {
+    if (!this.#end) throw new TypeError('The lease has been closed.');
+    if (!this.isHeld(tx)) {
+      if (this.#map.has(tx, this.#key)) return false;
+      this.#notes.overwrite(tx, this.#noteKey, { token: this.#token, ttlMs: this.ttlMs });
+    }
+    this.#map.put(tx, this.#key, value);
+    return true;
+  }
+
+  /** Does the same, but waits until the key is free, as `awaitChange` does. */
+  acquire(tx: Transaction, value: V): void {
+    if (!this.tryAcquire(tx, value)) tx.awaitChange();
+  }
+
+  isHeld(context: ReadContext): boolean {
+    const note = this.#map.has(context, this.#key) ? this.#notes.get(context, this.#noteKey) : undefined;
+    return note !== undefined && BigInt(note.token) === this.#token;
+  }
+
+  /** Lets the transaction commit only while this lease is held, and otherwise throws a `LeaseLostError`. */
+  require(tx: Transaction): void {
+    if (!this.#end || !this.isHeld(tx))
+      throw new LeaseLostError(this.#map.share, describeKey(this.#map.ref(this.#key).key));
+  }
+
+  /** Gives the lease up for good. Its entry is deleted a moment later. */
+  close(): void {
+    this.#end?.();
+    this.#end = undefined;
+  }
+}
