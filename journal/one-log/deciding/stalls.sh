@@ -6,7 +6,7 @@ work=$(mktemp -d)
 lib=$(echo verify/tools/target/hawser-*/hawser-*/lib)
 java=$(dirname "$(find /usr/lib/jvm -name javac | sort | tail -1)")
 cluster() { ./hawser cluster "$@" --folder "$work/cluster" >/dev/null; }
-part() { exec "$java/java" -Xmx4g -cp "$work:$lib/*" Stalls "127.0.0.1:$1" "${@:2}" 2>&1; }
+part() { exec "$java/java" -Xmx4g --enable-native-access=ALL-UNNAMED -cp "$work:$lib/*" Stalls "127.0.0.1:$1" "${@:2}" 2>&1; }
 trap 'cluster down --delete; rm -rf "$work"' EXIT
 "$java/javac" -proc:none -d "$work" -cp "$lib/*" journal/one-log/deciding/Stalls.java
 cluster up --groups 1 --gateways 2 --port 11000 --set memory="${MEMORY:-8g}" ${OPTION:+--jvm-option="$OPTION"}
