@@ -27,9 +27,10 @@ public class Stalls {
         try (Hawser hawser = Hawser.connect(address)) {
             switch (arguments[1]) {
                 case "probe" -> {
+                    SharedCounter count = hawser.create("probe").counter("count");
                     while (true) {
                         long start = System.nanoTime();
-                        fill(hawser, "probe", "boxes", 0, 1, 10);
+                        hawser.runAsync(tx -> count.add(tx, 1)).join();
                         long millis = (System.nanoTime() - start) / 1_000_000;
                         if (millis > 40) {
                             say("  stall " + millis);

@@ -33,8 +33,9 @@ wait "${pids[@]}"
 kill $probe
 find "$work/cluster" -name '*pid' | sort | head -3 | while read -r file; do kill -9 "$(grep -oE '^[0-9]+' "$file")"; done
 sleep 2
-du -sm "$work"/cluster/*1/data/* | awk '$1 > 30'
+du -sm "$work"/cluster/*1/data/group-1*
 echo "$(date +%s%3N) starting"
 cluster up ${OPTION:+--jvm-option="$OPTION"} &
 until (part "${ports[0]}" once) | grep -v failed | grep committed; do :; done
 wait
+grep -hE 'listens|leads group 1' "$work"/cluster/*/server.log | sort | tail -4

@@ -64,7 +64,10 @@ public final class StoreGroup {
     /** Nobody replays a retired group's log, so it hands over its final state only once its history is durable. */
     private BooleanSupplier isEndOfHistorySynced = () -> true;
 
-    private long droppedBytesOfEarlierStates;
+    /** The size of the objects when they were last counted, and by how much that has fallen in all. */
+    private long objectBytes;
+
+    private long droppedBytes;
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
 
@@ -229,7 +232,10 @@ public final class StoreGroup {
     private void countData() {
         if (context.nowMicros() >= countDataAtMicros) {
             countDataAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
-            context.heap().noteReplica(context.group(), state.heapUse());
+            Heap.Use use = state.heapUse();
+            context.heap().noteReplica(context.group(), use);
+            droppedBytes += Math.max(0, objectBytes - use.objectBytes());
+            objectBytes = use.objectBytes();
             tail.limitTo((int)
                     Math.min(context.settings().feedTailBytes(), context.heap().roomForEachFeed()));
         }
@@ -308,7 +314,7 @@ public final class StoreGroup {
 
         @Override
         public long droppedBytes() {
-            return droppedBytesOfEarlierStates + state.droppedBytes();
+            return droppedBytes;
         }
 
         @Override
@@ -328,7 +334,7 @@ public final class StoreGroup {
                 @Override
                 public void install(long index) {
                     invariant(leader == null, "a leader is given a checkpoint");
-                    droppedBytesOfEarlierStates += state.droppedBytes();
+                    objectBytes = 0;
                     state.catchUp();
                     state = restored;
                     stopFollowing();

@@ -179,12 +179,20 @@ public final class Copies {
     }
 
     public void stop() {
+        asked.clear();
         if (next != null) {
             next.cancel();
         }
     }
 
     private void serve() {
+        next = asked.isEmpty() ? null : Timer.NONE;
+        if (next != null) {
+            state.whenCaughtUp(context.loop(), this::serveOldest);
+        }
+    }
+
+    private void serveOldest() {
         next = null;
         if (asked.isEmpty()) {
             return;
@@ -244,7 +252,6 @@ public final class Copies {
             super(ask.copy(), new Mailbox(server, Mailbox.Kind.HUB, 0));
             this.server = server;
             this.ask = ask;
-            keysLeft = present().share.keyCount();
         }
 
         @Override
@@ -264,6 +271,7 @@ public final class Copies {
 
         private ToHub.CopyChunk cut(Key from) {
             Version version = frozen != null ? frozen : present();
+            keysLeft = latest == null ? version.share.keyCount() : keysLeft;
             if (frozen == null && keysLeft <= 0 && isNextToFreeze() && mayFreeze(version.heldBytes)) {
                 frozen = version;
             }

@@ -43,14 +43,17 @@ public final class Rehearsal {
     private static final int COPIED_BYTES_PER_BYTE = 16;
 
     private final IntFunction<ShareView> shares;
+    private final boolean estimates;
     private long rehearsedBytes;
     private boolean growthForbidden;
 
     /** Whether the write that is being tried is one whose cost counts. */
     private boolean charging;
 
-    public Rehearsal(IntFunction<ShareView> shares) {
+    /** Takes whether it may count too much for patches of small objects, rather than try them. Replicas would not agree on that count. */
+    public Rehearsal(IntFunction<ShareView> shares, boolean estimates) {
         this.shares = shares;
+        this.estimates = estimates;
     }
 
     public void forbidGrowth() {
@@ -89,10 +92,32 @@ public final class Rehearsal {
         }
         return (growthForbidden && mayGrow)
                         || places > 1
-                        || patches > FEW_PATCHES
-                        || (patches > 0 && mayOutgrowLimit(attempt))
+                        || (patches > FEW_PATCHES
+                                ? !(estimates && tryEstimate(attempt))
+                                : patches > 0 && mayOutgrowLimit(attempt))
                 ? rehearse(attempt)
                 : null;
+    }
+
+    /** Counts the most that the attempt's patches could cost, if that is surely within all limits, and tells whether it is. */
+    private boolean tryEstimate(Attempt attempt) {
+        long bytes = 0;
+        for (Part part : attempt.parts()) {
+            long largestBytes = shares.apply(part.share()).largestBytes();
+            // Keys that hash alike count as one.
+            int[] writtenBytes = new int[2 * part.writes().size()];
+            for (Write write : part.writes()) {
+                int slot = Math.floorMod(write.key().hashCode(), writtenBytes.length);
+                writtenBytes[slot] += Growth.bytesOf(write);
+                long patchedBytes = write.isPatch() ? largestBytes + writtenBytes[slot] : 0;
+                bytes += patchedBytes / COPIED_BYTES_PER_BYTE;
+                if (write.changesAnOrder() || patchedBytes > Fields.MAX_OBJECT_BYTES || bytes > MAX_ATTEMPT_BYTES) {
+                    return false;
+                }
+            }
+        }
+        rehearsedBytes += bytes;
+        return true;
     }
 
     private boolean mayOutgrowLimit(Attempt attempt) {

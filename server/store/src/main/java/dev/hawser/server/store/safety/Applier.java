@@ -219,7 +219,7 @@ public final class Applier {
     /** It comes last in the batch, so a leader that then finds the share ended knows that it has been dropped. */
     private void dropIfEnded(int share) {
         if (state.hasEnded(share)) {
-            state.droppedBytes += state.share(share).heldBytes();
+
             if (state.shares().remove(share) != null) {
                 state.recorder().onShareDeleted(share, state.last + 1);
             }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * arrived a moment later. That is rare, and spares a second ledger.
  */
 final class DecidedState extends GroupView {
-    /** So many decoded writes of each batch are compared with what the log has made of them. */
+    /** So many writes of each batch, of those that are not plain, are compared with what the log has made of them. */
     private static final int SAMPLED_WRITES = 8;
 
     private static final int ALL_ATTEMPTS = Integer.MAX_VALUE;
@@ -67,6 +67,7 @@ final class DecidedState extends GroupView {
     private final GroupState applied;
     private final Deque<Layer> layers = new ArrayDeque<>();
     private final RecentWrites recentWrites = new RecentWrites();
+    private final List<Map.Entry<Integer, Key>> toSample = new ArrayList<>();
     private final PendingIds ids = new PendingIds();
     final UnappliedWrites writes;
     final Lookahead lookahead;
@@ -93,7 +94,11 @@ final class DecidedState extends GroupView {
         deleted = applied.deleted;
         last = applied.last;
         unknownThrough = last;
-        writes = new UnappliedWrites(applied, recentWrites);
+        writes = new UnappliedWrites(applied, recentWrites, (share, key) -> {
+            if (toSample.size() < SAMPLED_WRITES) {
+                toSample.add(Map.entry(share, key));
+            }
+        });
         lookahead = new Lookahead(applied, recentWrites, writes.pending, ids);
     }
 
@@ -216,14 +221,16 @@ final class DecidedState extends GroupView {
         layer.endOfIds = ids.rows.end();
         layer.last = last;
         layer.preparedCount = undecided.all().size();
-        List<UnappliedWrites.Version> made = writes.endBatch();
-        for (UnappliedWrites.Version write : List.copyOf(made.subList(0, Math.min(SAMPLED_WRITES, made.size())))) {
-            if (!deleted.contains(write.share) && !layer.movingShares.contains(write.share)) {
-                ShareView share = share(write.share);
-                Key key = write.change().key();
-                layer.samples.add(new Sample(write.share, key, share.lastWriteOf(key), share.objectAt(key)));
+        writes.endBatch();
+        for (Map.Entry<Integer, Key> write : toSample) {
+            int id = write.getKey();
+            Key key = write.getValue();
+            if (!deleted.contains(id) && !layer.movingShares.contains(id)) {
+                layer.samples.add(
+                        new Sample(id, key, lastWriteOf(id, key), share(id).objectAt(key)));
             }
         }
+        toSample.clear();
     }
 
     /** Forgets the oldest batch, which the applied state now has. */

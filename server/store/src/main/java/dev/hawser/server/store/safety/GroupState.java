@@ -79,9 +79,6 @@ public final class GroupState extends GroupView {
     /** The highest version of the set of stores that the log has noted. */
     int storeSetVersion;
 
-    /** No part of the state: how much this replica has freed by dropping shares. */
-    long droppedBytes;
-
     /** Worked out once after each batch, as that looks at every undecided attempt. */
     @Nullable
     ClosedTimes closed;
@@ -130,6 +127,11 @@ public final class GroupState extends GroupView {
     /** Returns once the history has been given all that has been applied. */
     public void catchUp() {
         objects.catchUp();
+    }
+
+    /** Runs a task that needs {@link #share} and is in no hurry, either now or later on the group's loop, when it will hardly have to wait. */
+    public void whenCaughtUp(Executor loop, Runnable task) {
+        objects.whenCaughtUp(loop, task);
     }
 
     IntMap<ShareObjects> shares() {
@@ -328,10 +330,6 @@ public final class GroupState extends GroupView {
     /** Tells whether a share has been deleted, and no commit is still on its way into it. That is final. */
     public boolean hasEnded(int share) {
         return deleted.contains(share) && !undecided.hasWriterOf(share);
-    }
-
-    public long droppedBytes() {
-        return droppedBytes;
     }
 
     @Override

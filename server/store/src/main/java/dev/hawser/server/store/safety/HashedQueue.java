@@ -80,6 +80,14 @@ final class HashedQueue {
         return Objects.requireNonNull(attachments[placeOf(row)]);
     }
 
+    void attach(long row, Object attachment) {
+        attachments[placeOf(row)] = attachment;
+    }
+
+    boolean has(long row) {
+        return row >= first;
+    }
+
     void dropBelow(long row) {
         sparseDrops = 4 * (end - first) < attachments.length ? sparseDrops + 1 : 0;
         while (first < row) {

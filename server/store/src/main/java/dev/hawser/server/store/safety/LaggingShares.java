@@ -32,6 +32,10 @@ final class LaggingShares {
     private int handOverBytes;
     private Recorder recorder = new Recorder();
     private long forgottenThrough;
+
+    /** By how much more it may lag, since a large commit would otherwise hold up all that follow it. */
+    private long graceBytes;
+
     private volatile long index;
 
     /** From now on the helper gets all work on more than so many bytes of commits. */
@@ -97,12 +101,27 @@ final class LaggingShares {
         }
     }
 
+    /** Runs the task on the group's loop, once the shares have all that has been applied so far. */
+    void whenCaughtUp(Executor loop, Runnable task) {
+        if (tasks.weight() == 0) {
+            task.run();
+            return;
+        }
+        tasks.add(1, () -> loop.execute(task));
+        tasks.askForHelp();
+    }
+
     void beginBatch(long previousIndex, long lastBefore, long batchIndex, long timeOfDayMicros) {
+        graceBytes = tasks.weight() < MAX_LAG_BYTES / 2 ? 0 : graceBytes;
         then(() -> recorder.beginBatch(previousIndex, lastBefore, batchIndex, timeOfDayMicros));
     }
 
     /** Takes encoded {@link Command.Committed}s, all of whose shares have been created. */
     void commit(Slice commits) {
+        // The grace shrinks more slowly than the log grows, so the helper has to gain on that only gradually.
+        graceBytes = Math.max(
+                graceBytes - commits.length() / 2,
+                commits.length() > MAX_LAG_BYTES / 2 ? commits.length() / 4 * 5L : 0);
         tasks.add(commits.length(), () -> {
             for (ByteReader in = commits.reader(); in.hasMore(); ) {
                 queueChanges((Command.Committed) Command.read(in));
@@ -134,7 +153,7 @@ final class LaggingShares {
         });
         if (tasks.weight() > handOverBytes) {
             tasks.askForHelp();
-            tasks.reduceTo(MAX_LAG_BYTES);
+            tasks.reduceTo(MAX_LAG_BYTES + graceBytes);
         } else {
             catchUp();
         }

@@ -6,63 +6,80 @@ import static dev.hawser.server.store.safety.HashedQueue.UNKNOWN;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.peers.PlainAttempts;
+import dev.hawser.server.store.log.Growth;
 import java.util.Arrays;
 
 /**
  * The writes that a leader has decided on, and that the {@link LaggingShares} may still lack. A key without a row here is thus the same in the
- * lagging share, in the applied state and in the decided one.
+ * lagging share, in the applied state and in the decided one. Each row has either the array in which its write arrived, or a {@link Change}.
  */
 final class PendingWrites {
-    /** Stands for the start of a write of which only the key is here. */
-    static final int KEY_ONLY = -1;
-
     /** Marks a row before which its key may have others that could not be found. */
     private static final int UNKNOWN_GROWTH = Integer.MAX_VALUE;
 
-    // Each of the middle two columns holds two numbers.
+    // Each column but the first holds two numbers. The gap is the distance to the key's row before.
     private static final int TIME = 0;
     private static final int SHARE_AND_GROWTH = 1;
     private static final int KEY_START_AND_END = 2;
-    private static final int START = 3;
+    private static final int START_AND_GAP = 3;
 
     final HashedQueue rows = new HashedQueue();
 
-    /** Adds a write that lies in an array which never changes, and returns its row. */
-    long add(
-            int share,
-            int keyHash,
-            byte[] array,
-            int start,
-            int keyStart,
-            int keyEnd,
-            long time,
-            int grownBytes,
-            boolean isPartial) {
-        long earlier = find(share, keyHash, array, keyStart, keyEnd, rows.end());
-        long latest = time;
-        long growth = grownBytes;
-        if (earlier == UNKNOWN) {
-            growth = UNKNOWN_GROWTH;
-        } else if (earlier != NONE) {
-            // Adds that commute can be made out of time order. The key then keeps the later time.
-            latest = Math.max(time, time(earlier));
-            growth += isPartial ? growth(earlier) : 0;
-        }
-        long row = rows.add(RecentWrites.hashOf(share, keyHash), array);
-        rows.set(row, TIME, latest);
-        rows.set(row, SHARE_AND_GROWTH, pair(share, (int) Math.min(growth, UNKNOWN_GROWTH)));
-        rows.set(row, KEY_START_AND_END, pair(keyStart, keyEnd));
-        rows.set(row, START, start);
+    /** Adds a write of a plain attempt, and returns its row. */
+    long add(int share, PlainAttempts attempts, int attempt, int write, long time) {
+        byte[] array = attempts.array(attempt);
+        int start = attempts.writeStart(write);
+        int keyEnd = attempts.keyEnd(write);
+        long earlier = find(share, attempts, attempt, write);
+        long row = add(share, attempts.hash(write), array, start, earlier, time);
+        rows.set(row, KEY_START_AND_END, pair(attempts.keyStart(write), keyEnd));
+        boolean isPartial = array[start] != ChangeCursor.PUT && array[start] != ChangeCursor.DELETE;
+        setGrowth(row, share, attempts.writeEnd(write) - keyEnd, earlier, isPartial);
         return row;
     }
 
+    long add(int share, Change change, long time) {
+        long earlier = find(share, change.key(), rows.end());
+        long row = add(share, change.key().hashCode(), change, 0, earlier, time);
+        setGrowth(row, share, Growth.bytesOf(change), earlier, isPartial(change));
+        return row;
+    }
+
+    private long add(int share, int keyHash, Object write, int start, long earlier, long time) {
+        long row = rows.add(RecentWrites.hashOf(share, keyHash), write);
+        // Adds that commute can be made out of time order. The key then keeps the later time.
+        rows.set(row, TIME, earlier < 0 ? time : Math.max(time, time(earlier)));
+        rows.set(row, START_AND_GAP, pair(start, earlier < 0 ? 0 : (int) (row - earlier)));
+        return row;
+    }
+
+    private void setGrowth(long row, int share, long bytes, long earlier, boolean isPartial) {
+        long growth =
+                earlier == UNKNOWN ? UNKNOWN_GROWTH : bytes + (isPartial && earlier != NONE ? growth(earlier) : 0);
+        rows.set(row, SHARE_AND_GROWTH, pair(share, (int) Math.min(growth, UNKNOWN_GROWTH)));
+    }
+
+    /** Returns the key's last row below the given one, or else {@link HashedQueue#NONE} or {@link HashedQueue#UNKNOWN}. */
     long find(int share, Key key, long below) {
         return find(share, key.hashCode(), key.bytes(), 0, key.length(), below);
     }
 
-    /** Returns the key's last row below the given one, or else {@link HashedQueue#NONE} or {@link HashedQueue#UNKNOWN}. */
-    long find(int share, int keyHash, byte[] key, int from, int to, long below) {
+    /** Does the same among all rows, for the key of an item. */
+    long find(int share, PlainAttempts attempts, int attempt, int item) {
+        return find(
+                share,
+                attempts.hash(item),
+                attempts.array(attempt),
+                attempts.keyStart(item),
+                attempts.keyEnd(item),
+                rows.end());
+    }
+
+    private long find(int share, int keyHash, byte[] key, int from, int to, long below) {
         int hash = RecentWrites.hashOf(share, keyHash);
         int steps = 0;
         for (long row = rows.newest(hash); row != NONE; row = rows.before(row)) {
@@ -74,6 +91,12 @@ final class PendingWrites {
             }
         }
         return NONE;
+    }
+
+    /** Returns the row of the same key before one that has been found, or {@link HashedQueue#NONE}. */
+    long before(long row) {
+        long earlier = row - (int) rows.get(row, START_AND_GAP);
+        return earlier < row && rows.has(earlier) ? earlier : NONE;
     }
 
     long time(long row) {
@@ -89,22 +112,40 @@ final class PendingWrites {
         return (int) rows.get(row, SHARE_AND_GROWTH);
     }
 
-    boolean hasChange(long row) {
-        return (int) rows.get(row, START) != KEY_ONLY;
-    }
-
     Change change(long row) {
-        byte[] array = (byte[]) rows.attachment(row);
-        int start = (int) rows.get(row, START);
+        if (!(rows.attachment(row) instanceof byte[] array)) {
+            return (Change) rows.attachment(row);
+        }
+        int start = first(rows.get(row, START_AND_GAP));
         Write write = Write.read(new ByteReader(array, start, array.length - start));
         return write instanceof Write.Replace replace
                 ? new Change.Patch(replace.key(), replace.fields())
                 : (Change) write;
     }
 
+    /** Replaces a row's write by a put of the object that it has led to, which exceeds its share's largest by so much. */
+    void settle(long row, Change.Put put, long excessBytes) {
+        rows.attach(row, put);
+        setGrowth(row, share(row), Math.max(0, excessBytes), NONE, false);
+    }
+
+    /** Lets go of the write of a row that has been applied or superseded. A merge that reaches it starts from the applied object. */
+    void release(long row) {
+        rows.attach(row, new Change.Patch(change(row).key(), Fields.NONE));
+        rows.set(row, START_AND_GAP, 0);
+    }
+
+    static boolean isPartial(Change change) {
+        return change instanceof Change.Patch || change instanceof Change.Add;
+    }
+
     private boolean hasKey(long row, byte[] key, int from, int to) {
-        long place = rows.get(row, KEY_START_AND_END);
-        return Arrays.equals((byte[]) rows.attachment(row), first(place), (int) place, key, from, to);
+        if (rows.attachment(row) instanceof byte[] array) {
+            long place = rows.get(row, KEY_START_AND_END);
+            return Arrays.equals(array, first(place), (int) place, key, from, to);
+        }
+        byte[] own = change(row).key().bytes();
+        return Arrays.equals(own, 0, own.length, key, from, to);
     }
 
     private static long pair(int first, int second) {

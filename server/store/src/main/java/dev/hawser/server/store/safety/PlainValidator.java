@@ -73,7 +73,7 @@ final class PlainValidator {
     }
 
     private boolean isPresent(PlainAttempts attempts, int attempt, int share, int write) {
-        return decided.writes.isSettled(attempts, attempt, share, write)
+        return decided.writes.pending.find(share, attempts, attempt, write) == HashedQueue.NONE
                 ? applied.objects
                         .lagging(share)
                         .has(

@@ -34,7 +34,7 @@ final class Rules {
         this.earliestProposal = earliestProposal;
         this.effort = effort;
         validator = new Validator(view);
-        rehearsal = new Rehearsal(view::share);
+        rehearsal = new Rehearsal(view::share, view instanceof DecidedState);
     }
 
     void forbidGrowth() {

@@ -9,103 +9,44 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
-import dev.hawser.server.store.log.Growth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes that a leader has decided on and its log has not yet applied. All are in the {@link PendingWrites}, which have their times.
- * Only when an attempt needs more than that of a plain write are those decoded, and put beside the others into a hash table for each batch.
- * Likewise a patch is merged, and a share's keys are sorted, only if a later attempt needs that.
+ * Lays the {@link PendingWrites} over the {@link LaggingShares}. A plain write is decoded, a patch is merged, and a share's keys are sorted, only if
+ * a later attempt needs that. The sorted ones also answer for keys that a writer has chosen to hash alike.
  */
 final class UnappliedWrites {
     private static final int SMALL_GROWTH_BYTES = 512;
 
-    /** One write. It equals all others of its key, and is comparable because a writer could choose keys that all hash alike. */
-    static final class Version implements Comparable<Version> {
-        final int share;
-        private final int hash;
-        private long time;
+    /** A few bytes of log can lead to a large object, so the limit on the lag does not bound those. */
+    private static final int MAX_LAGGING_OBJECT_BYTES = 16 << 10;
 
-        private final Change change;
-
-        /** The unapplied write of the same key before it, as long as the object must be worked out from that. */
-        private @Nullable Version earlier;
-
-        /** Those of its batch. */
-        private List<Version> successors = List.of();
-
-        private boolean isWorkedOut;
-        private byte @Nullable [] object;
-
-        private Version(int share, Change change) {
-            this.share = share;
-            this.change = change;
-            hash = RecentWrites.hashOf(share, change.key().hashCode());
-        }
-
-        Change change() {
-            return change;
-        }
-
-        private void setObject(byte @Nullable [] workedOut) {
-            object = workedOut;
-            isWorkedOut = true;
-            earlier = null;
-        }
-
-        @Override
-        public int compareTo(Version other) {
-            return share != other.share
-                    ? Integer.compare(share, other.share)
-                    : change().key().compareTo(other.change().key());
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Version that && compareTo(that) == 0;
-        }
-
-        @Override
-        public int hashCode() {
-            return hash;
-        }
-    }
-
-    /** The writes of one batch. */
+    /** One batch. */
     private static final class Layer {
         /** The group's last time before the batch. */
         final long after;
 
-        /** Its rows in the pending writes end before this one. */
-        long endRow = Long.MAX_VALUE;
-
-        /** Its index in the log, once it has been applied. */
-        long index;
-
-        final List<Version> writes = new ArrayList<>();
-        final Map<Version, Version> latest = new HashMap<>();
-
-        /** The writes of later batches that follow one of these. */
-        final List<Version> successors = new ArrayList<>();
-
         /** For each share, how much its objects may have grown, if that is more than a little. */
         final IntMap<Long> grownBytes = new IntMap<>();
 
-        private final IntMap<List<Version>> byShare = new IntMap<>();
-        private int sortedByShare;
+        /** Its writes end before this row. */
+        long endRow;
+
+        /** Its index in the log, once it has been applied. */
+        long index;
 
         Layer(long after) {
             this.after = after;
@@ -114,21 +55,40 @@ final class UnappliedWrites {
         long grownBytesIn(int share) {
             return Objects.requireNonNullElse(grownBytes.get(share), 0L);
         }
+    }
 
-        List<Version> writesTo(int share) {
-            while (sortedByShare < writes.size()) {
-                Version write = writes.get(sortedByShare++);
-                byShare.computeIfAbsent(write.share, unused -> new ArrayList<>())
-                        .add(write);
+    /** The unapplied writes to one share. */
+    private final class Sorted {
+        final List<Long> rows = new ArrayList<>();
+        private final TreeEditor<Boolean> keys = new TreeEditor<>();
+        private @Nullable ObjectEditor objects;
+        private int rowsInKeys;
+        private int rowsInObjects;
+
+        /** Returns the written keys, with their times. */
+        TreeEditor<Boolean> keys() {
+            while (rowsInKeys < rows.size()) {
+                long row = rows.get(rowsInKeys++);
+                keys.put(pending.change(row).key(), pending.time(row), true);
             }
-            return Objects.requireNonNullElse(byShare.get(share), List.of());
+            return keys;
+        }
+
+        /** Returns all objects of the share. */
+        ObjectEditor objects(int share) {
+            objects = objects != null ? objects : applied.share(share).copyOfObjects();
+            while (rowsInObjects < rows.size()) {
+                objects.apply(pending.change(rows.get(rowsInObjects++)));
+            }
+            return objects;
         }
     }
 
+    final PendingWrites pending = new PendingWrites();
     private final GroupState applied;
     private final RecentWrites recent;
-    private final List<Layer> layers = new ArrayList<>();
-    final PendingWrites pending = new PendingWrites();
+    private final BiConsumer<Integer, Key> onChange;
+    private final Deque<Layer> unapplied = new ArrayDeque<>();
 
     /** The batches that have been applied, but that the shares may still lack. */
     private final Deque<Layer> lagging = new ArrayDeque<>();
@@ -136,17 +96,15 @@ final class UnappliedWrites {
     /** Those batches of both kinds that have grown some object by more than a little. */
     private final List<Layer> withLargeWrites = new ArrayList<>();
 
+    private final NavigableSet<Long> rowsWithLargeObjects = new TreeSet<>();
     private Layer newest = new Layer(0);
+    private IntMap<Sorted> sorted = new IntMap<>();
     private long firstUnappliedRow = pending.rows.end();
-    private long firstUndecodedRow = firstUnappliedRow;
+    private long firstUnsortedRow = firstUnappliedRow;
 
-    /** The written keys with their times, for each share in which a range has been validated. */
-    private IntMap<TreeEditor<Boolean>> sortedKeys = new IntMap<>();
-
-    /** All objects of each share that has been needed in order. */
-    private IntMap<ObjectEditor> sortedObjects = new IntMap<>();
-
-    UnappliedWrites(GroupState applied, RecentWrites recent) {
+    /** It tells the listener the share and the key of each write that is not plain. */
+    UnappliedWrites(GroupState applied, RecentWrites recent, BiConsumer<Integer, Key> onChange) {
+        this.onChange = onChange;
         this.applied = applied;
         this.recent = recent;
     }
@@ -155,29 +113,27 @@ final class UnappliedWrites {
     void beginBatch(long last) {
         forgetWhatSharesHave();
         newest = new Layer(last);
-        layers.add(newest);
+        unapplied.add(newest);
     }
 
-    /** Returns those of the batch's writes that have been decoded. */
-    List<Version> endBatch() {
+    void endBatch() {
         newest.endRow = pending.rows.end();
         recent.fitRate(newest.after);
-        return newest.writes;
     }
 
-    /** Forgets the oldest batch, which the applied shares now have. */
+    /** Notes that the oldest batch has been applied. */
     void onApplied() {
-        Layer oldest = layers.remove(0);
-        oldest.successors.forEach(successor -> successor.earlier = null);
+        Layer oldest = unapplied.remove();
         oldest.index = applied.index;
         lagging.add(oldest);
         firstUnappliedRow = oldest.endRow;
-        firstUndecodedRow = Math.max(firstUndecodedRow, firstUnappliedRow);
+        while (!rowsWithLargeObjects.isEmpty() && rowsWithLargeObjects.first() < firstUnappliedRow) {
+            pending.release(Objects.requireNonNull(rowsWithLargeObjects.pollFirst()));
+        }
         forgetWhatSharesHave();
-        newest = layers.isEmpty() ? new Layer(0) : newest;
         // On a share that is never idle they would grow without end, and the objects would become a second copy of it.
-        sortedKeys = sortedKeys.isEmpty() ? sortedKeys : new IntMap<>();
-        sortedObjects = sortedObjects.isEmpty() ? sortedObjects : new IntMap<>();
+        sorted = sorted.isEmpty() ? sorted : new IntMap<>();
+        firstUnsortedRow = firstUnappliedRow;
     }
 
     private void forgetWhatSharesHave() {
@@ -195,48 +151,13 @@ final class UnappliedWrites {
 
     /** Takes all writes of a plain part, none of whose deletes is of an absent key. */
     void add(PlainAttempts attempts, int attempt, int part, long time) {
-        int share = attempts.share(part);
-        byte[] array = attempts.array(attempt);
         for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
-            int start = attempts.writeStart(write);
-            int keyEnd = attempts.keyEnd(write);
-            int bytes = attempts.writeEnd(write) - keyEnd;
-            boolean isPartial = array[start] != ChangeCursor.PUT && array[start] != ChangeCursor.DELETE;
-            note(
-                    pending.add(
-                            share,
-                            attempts.hash(write),
-                            array,
-                            start,
-                            attempts.keyStart(write),
-                            keyEnd,
-                            time,
-                            bytes,
-                            isPartial),
-                    time);
+            note(pending.add(attempts.share(part), attempts, attempt, write, time), time);
         }
     }
 
-    private void add(int share, Change change, long time) {
-        Key key = change.key();
-        index(new Version(share, change), latestOf(share, key), time, newest);
-        int bytes = Growth.bytesOf(change);
-        note(
-                pending.add(
-                        share,
-                        key.hashCode(),
-                        key.bytes(),
-                        PendingWrites.KEY_ONLY,
-                        0,
-                        key.length(),
-                        time,
-                        bytes,
-                        isPartial(change)),
-                time);
-    }
-
     private void note(long row, long time) {
-        // A prepared attempt may commit at an earlier time than its batch's, and must still be found in that batch.
+        // A prepared attempt may commit at an earlier time than its batch's, and must still count as unapplied.
         recent.add(pending.rows.hash(row), Math.max(time, newest.after + 1));
         long growth = pending.growth(row);
         if (growth > SMALL_GROWTH_BYTES && growth > newest.grownBytesIn(pending.share(row))) {
@@ -245,18 +166,6 @@ final class UnappliedWrites {
             }
             newest.grownBytes.put(pending.share(row), growth);
         }
-    }
-
-    /** Returns true only if the lagging share has the key of an item just as the decided state does. */
-    boolean isSettled(PlainAttempts attempts, int attempt, int share, int item) {
-        return NONE
-                == pending.find(
-                        share,
-                        attempts.hash(item),
-                        attempts.array(attempt),
-                        attempts.keyStart(item),
-                        attempts.keyEnd(item),
-                        pending.rows.end());
     }
 
     /** See {@link ShareView#largestBytes}. */
@@ -270,8 +179,7 @@ final class UnappliedWrites {
 
     long lastWriteOf(int share, Key key) {
         long row = pending.find(share, key, pending.rows.end());
-        Version version = row == UNKNOWN ? latestOf(share, key) : null;
-        return Math.max(version == null ? 0 : version.time, lastWriteOf(share, key, row));
+        return Math.max(row == UNKNOWN ? sorted(share).keys().timeOf(key) : 0, lastWriteOf(share, key, row));
     }
 
     long lastAppliedWriteOf(int share, Key key) {
@@ -290,64 +198,51 @@ final class UnappliedWrites {
                 : applied.share(share);
     }
 
-    private void decodeAll() {
-        for (int layer = 0; firstUndecodedRow < pending.rows.end(); firstUndecodedRow++) {
-            long row = firstUndecodedRow;
-            while (layers.get(layer).endRow <= row) {
-                layer++;
-            }
-            if (pending.hasChange(row)) {
-                var version = new Version(pending.share(row), pending.change(row));
-                index(version, latestLike(version), pending.time(row), layers.get(layer));
-            }
+    private Sorted sorted(int share) {
+        for (; firstUnsortedRow < pending.rows.end(); firstUnsortedRow++) {
+            sorted.computeIfAbsent(pending.share(firstUnsortedRow), unused -> new Sorted())
+                    .rows
+                    .add(firstUnsortedRow);
         }
+        return sorted.computeIfAbsent(share, unused -> new Sorted());
     }
 
-    /** Returns the key's last unapplied write. */
-    private @Nullable Version latestOf(int share, Key key) {
-        long row = pending.find(share, key, pending.rows.end());
-        if (row == UNKNOWN || (row >= firstUndecodedRow && pending.hasChange(row))) {
-            decodeAll();
-        } else if (row < firstUnappliedRow) {
+    /** Returns the object after a row's write. The row then has that as a put, so no patch is merged twice. */
+    private byte @Nullable [] workOut(int share, Key key, long last) {
+        if (last < firstUnappliedRow) {
+            return pending.change(last) instanceof Change.Put put
+                    ? put.object()
+                    : appliedAt(share, key).objectAt(key);
+        }
+        Deque<Change> changes = new ArrayDeque<>();
+        long first = last;
+        int appliedCount = 0;
+        boolean needsObject = true;
+        for (long row = last; needsObject && row != NONE; row = pending.before(row)) {
+            first = row;
+            changes.push(pending.change(row));
+            appliedCount += row < firstUnappliedRow ? 1 : 0;
+            needsObject = PendingWrites.isPartial(changes.element());
+        }
+        for (; needsObject && appliedCount > 0; appliedCount--) {
+            changes.pop();
+        }
+        byte[] object = needsObject ? appliedAt(share, key).objectAt(key) : null;
+        for (Change change : changes) {
+            object = change.applyTo(object);
+        }
+        if (object == null) {
             return null;
         }
-        return latestLike(new Version(share, new Change.Delete(key)));
-    }
-
-    private void index(Version version, @Nullable Version earlier, long time, Layer layer) {
-        version.time = earlier == null ? time : Math.max(time, earlier.time);
-        version.successors = layer.successors;
-        if (earlier != null && isPartial(version.change())) {
-            version.earlier = earlier;
-            earlier.successors.add(version);
+        pending.release(first);
+        pending.settle(
+                last,
+                new Change.Put(key, object),
+                object.length - applied.objects.lagging(share).largestBytes());
+        if (object.length > MAX_LAGGING_OBJECT_BYTES) {
+            rowsWithLargeObjects.add(last);
         }
-        layer.writes.add(version);
-        layer.latest.put(version, version);
-        TreeEditor<Boolean> keys = sortedKeys.get(version.share);
-        if (keys != null) {
-            keys.put(version.change().key(), version.time, true);
-        }
-        ObjectEditor objects = sortedObjects.get(version.share);
-        if (objects != null) {
-            objects.apply(version.change());
-        }
-    }
-
-    /** Returns the last decoded write of the same key. */
-    private @Nullable Version latestLike(Version sought) {
-        long writtenThrough = recent.timeOf(sought.hash);
-        for (int i = layers.size() - 1; i >= 0; i--) {
-            Layer layer = layers.get(i);
-            Version version = writtenThrough > layer.after ? layer.latest.get(sought) : null;
-            if (version != null) {
-                return version;
-            }
-        }
-        return null;
-    }
-
-    private static boolean isPartial(Change change) {
-        return change instanceof Change.Patch || change instanceof Change.Add;
+        return object;
     }
 
     private final class DecidedShare implements ShareView {
@@ -357,83 +252,45 @@ final class UnappliedWrites {
             this.id = id;
         }
 
-        @Override
-        public byte @Nullable [] objectAt(Key key) {
-            Version version = latestOf(id, key);
-            return version == null ? appliedAt(id, key).objectAt(key) : workOut(version);
+        private long rowOf(Key key) {
+            return pending.find(id, key, pending.rows.end());
         }
 
-        private byte @Nullable [] workOut(Version last) {
-            if (!last.isWorkedOut) {
-                Deque<Version> unmerged = new ArrayDeque<>();
-                Version version = last;
-                for (; version != null && !version.isWorkedOut; version = version.earlier) {
-                    unmerged.push(version);
-                }
-                byte[] object = version != null
-                        ? version.object
-                        : isPartial(unmerged.element().change())
-                                ? appliedAt(id, last.change.key()).objectAt(last.change.key())
-                                : null;
-                for (Version next : unmerged) {
-                    object = next.change().applyTo(object);
-                }
-                last.setObject(object);
-                if (version != null) {
-                    // Only a key's last write is looked at. A copy for each patch of a large object would fill the
-                    // heap.
-                    version.setObject(null);
-                }
+        @Override
+        public byte @Nullable [] objectAt(Key key) {
+            long row = rowOf(key);
+            if (row == NONE) {
+                return applied.objects.lagging(id).objectAt(key);
             }
-            return last.object;
+            return row == UNKNOWN ? sorted(id).objects(id).get(key) : workOut(id, key, row);
         }
 
         @Override
         public int sizeOf(Key key) {
-            Version version = latestOf(id, key);
-            if (version == null) {
-                return appliedAt(id, key).sizeOf(key);
+            if (rowOf(key) == NONE) {
+                return applied.objects.lagging(id).sizeOf(key);
             }
-            byte[] object = workOut(version);
+            byte[] object = objectAt(key);
             return object == null ? -1 : object.length;
         }
 
         @Override
         public ObjectTable objects() {
-            return sortedObjects().table();
-        }
-
-        private ObjectEditor sortedObjects() {
-            decodeAll();
-            return sortedObjects.computeIfAbsent(id, unused -> {
-                ObjectEditor objects = applied.share(id).copyOfObjects();
-                layers.forEach(layer -> layer.writesTo(id).forEach(write -> objects.apply(write.change())));
-                return objects;
-            });
+            return sorted(id).objects(id).table();
         }
 
         @Override
         public ObjectEditor copyOfObjects() {
-            return sortedObjects().fork();
+            return sorted(id).objects(id).fork();
         }
 
         @Override
         public @Nullable Key writtenAfter(Span span, long time) {
             if (span instanceof KeyRange range) {
-                Key written = sortedKeys().firstAfter(range, time);
+                Key written = sorted(id).keys().firstAfter(range, time);
                 return written != null ? written : applied.share(id).writtenAfter(range, time);
             }
             return lastWriteOf(span.from()) > time ? span.from() : null;
-        }
-
-        private TreeEditor<Boolean> sortedKeys() {
-            decodeAll();
-            return sortedKeys.computeIfAbsent(id, unused -> {
-                var keys = new TreeEditor<Boolean>();
-                layers.forEach(layer -> layer.writesTo(id)
-                        .forEach(write -> keys.put(write.change().key(), write.time, true)));
-                return keys;
-            });
         }
 
         @Override
@@ -449,14 +306,13 @@ final class UnappliedWrites {
         @Override
         public boolean apply(Change change, long time) {
             if (change instanceof Change.Delete) {
-                Version earlier = latestOf(id, change.key());
-                if (earlier == null
-                        ? appliedAt(id, change.key()).sizeOf(change.key()) < 0
-                        : earlier.change() instanceof Change.Delete) {
+                long row = rowOf(change.key());
+                if (row < 0 ? sizeOf(change.key()) < 0 : pending.change(row) instanceof Change.Delete) {
                     return false;
                 }
             }
-            add(id, change, time);
+            note(pending.add(id, change, time), time);
+            onChange.accept(id, change.key());
             return true;
         }
     }
