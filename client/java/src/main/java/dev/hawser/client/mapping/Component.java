@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One stored field of a record.
  *
- * @param storedName the name in UTF-8
+ * @param field the name under which it is stored
+ * @param storedName the same in UTF-8
  * @param position its place among the constructor's parameters, or -1 if it is none of them
  */
-record Component(Shape.Property property, byte[] storedName, int position, Codec codec) {
+record Component(Shape.Property property, String field, byte[] storedName, int position, Codec codec) {
     Component(Shape.Property property, int position, Codec codec) {
-        this(property, property.name().getBytes(StandardCharsets.UTF_8), position, codec);
+        this(property, property.storedAs(), property.storedAs().getBytes(StandardCharsets.UTF_8), position, codec);
     }
 
     String name() {
@@ -53,6 +54,9 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
     /** Returns the value as the field is stored, which is empty if it is left out. */
     byte[] encode(@Nullable Object value, Encoding encoding) {
         byte[] encoded = codec.encodeNullable(value, encoding);
+        if (encoding.isStored() && encoded.length == 1 && Tag.NULL.marks(Slice.of(encoded))) {
+            forbidIfRequired();
+        }
         return omits(encoded) ? Fields.NONE : encoded;
     }
 
@@ -89,6 +93,13 @@ record Component(Shape.Property property, byte[] storedName, int position, Codec
     boolean isAlwaysStored() {
         return !property.nullable()
                 && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
+    }
+
+    /** Throws if the field, which has no value, must have one. */
+    void forbidIfRequired() {
+        if (property.isRequired()) {
+            throw new MappingException("The field " + field + " is required, and has no value.");
+        }
     }
 
     /** Returns the constructor's argument for an object that lacks the field. */

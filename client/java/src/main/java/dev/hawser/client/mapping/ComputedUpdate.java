@@ -129,7 +129,7 @@ final class ComputedUpdate {
         Object whole = null;
         for (Component component : record.components()) {
             if (inputs.contains(component)) {
-                Slice stored = Fields.find(object, component.name());
+                Slice stored = Fields.find(object, component.field());
                 Object value;
                 if (stored != null
                         && UntouchedFields.has(record.type(), component.property())

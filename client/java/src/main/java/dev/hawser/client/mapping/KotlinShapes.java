@@ -86,7 +86,7 @@ final class KotlinShapes {
                 accessor,
                 parameter.getType().isMarkedNullable(),
                 parameter.isOptional(),
-                parameter.getAnnotations().stream().anyMatch(Identity.class::isInstance),
+                parameter.getAnnotations(),
                 !Modifier.isFinal(field.getModifiers()));
     }
 

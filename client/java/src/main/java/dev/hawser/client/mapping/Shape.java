@@ -1,5 +1,8 @@
 package dev.hawser.client.mapping;
 
+import java.lang.annotation.Annotation;
+import dev.hawser.Required;
+import dev.hawser.StoredAs;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
@@ -29,7 +32,6 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
      * @param accessor a handle from object to object
      * @param nullable whether its declaration says that it may be null or empty
      * @param hasDefault whether the builder takes {@link #DEFAULT} for it
-     * @param isIdentity whether it is marked as an {@link Identity}
      * @param isMutable whether it can be assigned after the instance was built
      */
     public record Property(
@@ -38,8 +40,20 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
             MethodHandle accessor,
             boolean nullable,
             boolean hasDefault,
-            boolean isIdentity,
+            List<Annotation> annotations,
             boolean isMutable) {
+        boolean isIdentity() {
+            return annotations.stream().anyMatch(Identity.class::isInstance);
+        }
+
+        boolean isRequired() {
+            return !annotations.isEmpty() && annotations.stream().anyMatch(Required.class::isInstance);
+        }
+
+        String storedAs() {
+            return annotations.stream().filter(StoredAs.class::isInstance).map(mark -> ((StoredAs) mark).value()).findAny().orElse(name);
+        }
+
         /** Returns it as a property of another class, which the handle converts, and which may be mutable. */
         Property reachedBy(MethodHandle conversion) {
             return new Property(
@@ -48,7 +62,7 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                     MethodHandles.filterReturnValue(conversion, accessor),
                     nullable,
                     hasDefault,
-                    isIdentity,
+                    annotations,
                     true);
         }
 
@@ -161,7 +175,7 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                     accessor,
                     isNullable(component),
                     false,
-                    component.isAnnotationPresent(Identity.class),
+                    List.of(component.getAnnotations()),
                     false));
             parameters.add(component.getType());
         }

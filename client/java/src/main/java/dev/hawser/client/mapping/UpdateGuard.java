@@ -78,7 +78,7 @@ final class UpdateGuard {
     /** An update can repair a record that cannot be read as a whole. Its guarded fields are then decoded by themselves. */
     private boolean holdsFor(Component component, byte[] object, @Nullable Object read) {
         Object expected = guarded.get(component.name());
-        Slice field = Fields.find(object, component.name());
+        Slice field = Fields.find(object, component.field());
         if (expected == null && (field == null || Tag.NULL.marks(field))) {
             return true;
         }
@@ -112,8 +112,8 @@ final class UpdateGuard {
         ByteWriter fields = expectField(object, ObjectMapper.PLAIN_FIELD, new ByteWriter());
         boolean nullIsMissing = true;
         for (Component component : needsAll ? record.components() : components) {
-            expectField(object, component.name(), fields);
-            nullIsMissing &= Fields.find(object, component.name()) != null
+            expectField(object, component.field(), fields);
+            nullIsMissing &= Fields.find(object, component.field()) != null
                     || (guarded.containsKey(component.name()) && guarded.get(component.name()) == null);
         }
         return new Guard.Matches(key, fields.toArray(), nullIsMissing);
@@ -127,7 +127,7 @@ final class UpdateGuard {
     /** Tells whether the field shows another value than the stored one, as it does for a Kotlin default. */
     private static boolean isRemade(Component component, byte[] object, Object read) {
         return !ReadValues.same(
-                decodeAlone(component, Fields.find(object, component.name())),
+                decodeAlone(component, Fields.find(object, component.field())),
                 component.property().in(read));
     }
 

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.Required;
+import dev.hawser.StoredAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +105,33 @@ class EverydayTypesTest {
         assertThat(readAs(Plain.class, readAs(Sorted.class, written))).isEqualTo(written);
         assertThatThrownBy(() -> encode(new Sorted(new TreeMap<>(Comparator.reverseOrder()), new TreeSet<>())))
                 .hasMessageContaining("comparator");
+    }
+
+    @Test
+    void aRenamedFieldIsReadGuardedAndComputedUnderItsStoredName() {
+        record Before(String number, int weightKg) {}
+        record After(String number, @StoredAs("weightKg") int grossKg) {}
+        ObjectMapper<After> renamed = ObjectMapper.of(After.class);
+        ShareWriter share = shareWith(new Before("MSKU1", 21_000));
+
+        renamed.update(share, KEY, Update.set("grossKg", 20_000).onlyIf("grossKg", 21_000));
+        renamed.update(share, KEY, Update.add("grossKg", 5));
+
+        assertThat(share.toPart(1).guards()).allMatch(guard -> guard.holdsFor(share.base().get(KEY)));
+        assertThat(renamed.get(share, KEY)).isEqualTo(new After("MSKU1", 20_005));
+        assertThat(share.peek(KEY)).isEqualTo(encode(new Before("MSKU1", 20_005)));
+    }
+
+    @Test
+    void aRequiredFieldIsNeitherReadAsZeroNorWrittenAsNull() {
+        record Loose(String number) {}
+        record Strict(@Required String number, @Required int weightKg) {}
+        ShareWriter share = shareWith(new Strict("MSKU1", 0));
+
+        assertThat(ObjectMapper.of(Strict.class).get(share, KEY)).isEqualTo(new Strict("MSKU1", 0));
+        assertThatThrownBy(() -> readAs(Strict.class, new Loose("MSKU1"))).hasMessageContaining("weightKg is required");
+        assertThatThrownBy(() -> ObjectMapper.of(Strict.class).update(share, KEY, Update.set("number", null)))
+                .hasMessageContaining("number is required");
     }
 
     record Ship(List<Bay> bays) {}
