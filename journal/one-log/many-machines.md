@@ -56,3 +56,9 @@ The hottest methods are hash look-ups, prefetchers and copies, so the thread see
 3. Refuse load before it is decoded, so that a backlog costs the leader nothing, and stop repeating requests for turns over a link that is up.
 4. Take the hub's folding and copying off the lane that serves the shortcuts. They were two fifths of its time.
 5. Move the lead away from a store whose host withholds cores.
+
+# The second visit
+
+## The question
+
+Deciding now takes a quarter of the time in the store's harness, applying and the sockets have threads of their own, and waiting turns are not repeated. One machine cannot hold the whole port, and its cores are twice as fast as these, so it cannot say whether one group now carries 60,000 commits a second, or what limits it next.

@@ -1,6 +1,5 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;

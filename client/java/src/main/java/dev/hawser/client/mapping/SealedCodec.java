@@ -49,7 +49,8 @@ final class SealedCodec implements FieldsCodec {
         }
         MethodHandle accessor =
                 MethodHandles.dropArguments(MethodHandles.constant(Object.class, name), 0, Object.class);
-        Shape.Property property = new Shape.Property(TYPE_FIELD, String.class, accessor, false, false, List.of(), false);
+        Shape.Property property =
+                new Shape.Property(TYPE_FIELD, String.class, accessor, false, false, List.of(), false);
         codec.add(new Component(property, -1, Objects.requireNonNull(ScalarCodec.of(String.class))));
     }
 

@@ -1,10 +1,10 @@
 package dev.hawser.client.mapping;
 
-import java.lang.annotation.Annotation;
-import dev.hawser.Required;
-import dev.hawser.StoredAs;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
+import dev.hawser.Required;
+import dev.hawser.StoredAs;
+import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -51,7 +51,11 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
         }
 
         String storedAs() {
-            return annotations.stream().filter(StoredAs.class::isInstance).map(mark -> ((StoredAs) mark).value()).findAny().orElse(name);
+            return annotations.stream()
+                    .filter(StoredAs.class::isInstance)
+                    .map(mark -> ((StoredAs) mark).value())
+                    .findAny()
+                    .orElse(name);
         }
 
         /** Returns it as a property of another class, which the handle converts, and which may be mutable. */

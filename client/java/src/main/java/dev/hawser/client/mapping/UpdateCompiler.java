@@ -109,7 +109,9 @@ final class UpdateCompiler {
         }
         WhenAbsent plain = component.codec().whenMissing() instanceof Number ? WhenAbsent.ZERO : WhenAbsent.NULL;
         return new Program.Field(
-                component.storedName(), type, component.property().hasDefault() || component.property().isRequired() ? WhenAbsent.UNKNOWN : plain);
+                component.storedName(),
+                type,
+                component.property().hasDefault() || component.property().isRequired() ? WhenAbsent.UNKNOWN : plain);
     }
 
     private void store(String field, @Nullable Object operand) {

@@ -1,12 +1,12 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.Required;
-import dev.hawser.StoredAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Converters;
 import dev.hawser.MappingException;
+import dev.hawser.Required;
+import dev.hawser.StoredAs;
 import dev.hawser.Update;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
@@ -117,7 +117,8 @@ class EverydayTypesTest {
         renamed.update(share, KEY, Update.set("grossKg", 20_000).onlyIf("grossKg", 21_000));
         renamed.update(share, KEY, Update.add("grossKg", 5));
 
-        assertThat(share.toPart(1).guards()).allMatch(guard -> guard.holdsFor(share.base().get(KEY)));
+        assertThat(share.toPart(1).guards())
+                .allMatch(guard -> guard.holdsFor(share.base().get(KEY)));
         assertThat(renamed.get(share, KEY)).isEqualTo(new After("MSKU1", 20_005));
         assertThat(share.peek(KEY)).isEqualTo(encode(new Before("MSKU1", 20_005)));
     }
