@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.peers.ClosedTimes;
@@ -29,6 +30,8 @@ import java.util.function.Supplier;
 public final class Feeds {
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     private static final int WINDOW_BYTES = 1 << 20;
+
+    private static final int MAX_UNFILTERED_BYTES = WINDOW_BYTES / 4;
 
     /** The hubs at which nobody waits are looked at this often, and each skips a turn after it has been hurried. */
     private static final int UNHURRIED_LINGERS = 2;
@@ -179,14 +182,13 @@ public final class Feeds {
                 context.sendToHub(receiver.server, startFor(receiver));
                 receiver.acknowledge(state.index());
             } else if (receiver.unacknowledgedBytes < WINDOW_BYTES) {
-                FeedEntries entries = parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()));
                 var feed = new ToHub.Feed(
                         context.group(),
                         step.previousIndex(),
                         step.index(),
                         receiver.filter.number(),
                         step.index() == state.index() ? pledged : step.closed(),
-                        entries.passing(receiver.filter),
+                        entriesFor(receiver, step),
                         step.seals(),
                         state.eras().at(step.previousIndex()),
                         state.eras().at(step.index()));
@@ -196,6 +198,14 @@ public final class Feeds {
                 return;
             }
         }
+    }
+
+    /** A hub passes over the shares that it lacks. Sorting them out costs a leader more than a copy for the hub on its own server does. */
+    private Slice entriesFor(Receiver receiver, FeedStep step) {
+        if (leads && context.isSoleGroup() && receiver.server == context.courier().self() && step.entries().length <= MAX_UNFILTERED_BYTES) {
+            return Slice.of(step.entries());
+        }
+        return parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries())).passing(receiver.filter);
     }
 
     private ToHub.FeedStart startFor(Receiver receiver) {
