@@ -202,10 +202,14 @@ public final class Feeds {
 
     /** A hub passes over the shares that it lacks. Sorting them out costs a leader more than a copy for the hub on its own server does. */
     private Slice entriesFor(Receiver receiver, FeedStep step) {
-        if (leads && context.isSoleGroup() && receiver.server == context.courier().self() && step.entries().length <= MAX_UNFILTERED_BYTES) {
+        if (leads
+                && context.isSoleGroup()
+                && receiver.server == context.courier().self()
+                && step.entries().length <= MAX_UNFILTERED_BYTES) {
             return Slice.of(step.entries());
         }
-        return parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries())).passing(receiver.filter);
+        return parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()))
+                .passing(receiver.filter);
     }
 
     private ToHub.FeedStart startFor(Receiver receiver) {

@@ -237,6 +237,9 @@ final class AttemptScheduler implements Bundles.Host {
             if (waitsForMove(request)) {
                 waiting.add(request);
                 continue;
+            } else if (request.givesWayToTurn) {
+                admit(request);
+                continue;
             }
             Obstacle obstacle = effort.spendOn(request.attempt);
             if (obstacle == null) {
@@ -296,6 +299,7 @@ final class AttemptScheduler implements Bundles.Host {
         Command.Validate command = voter.validation(
                 request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
         request.isHot = false;
+        request.givesWayToTurn = false;
         if (request.onLoss != null || request.hasTurn() || turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
@@ -345,6 +349,7 @@ final class AttemptScheduler implements Bundles.Host {
             return false;
         }
         if (olderTurn.passing() && mayWait(request)) {
+            request.givesWayToTurn = true;
             waiting.add(request);
         } else {
             batcher.log(new Command.Deny(request.attempt, olderTurn.denial()), Haste.LINGER, answering(request));
@@ -408,6 +413,9 @@ final class AttemptScheduler implements Bundles.Host {
 
         /** Whether it had its vote already. That may have been lost at a follower, so this one goes directly. */
         boolean isRepeat;
+
+        /** Whether it waits for an older turn, so that validating it again would show nothing. */
+        boolean givesWayToTurn;
 
         /** Whether it writes a hot key. */
         boolean isHot;

@@ -6,6 +6,7 @@ import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Command;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class Admitted {
         private final boolean leavesMarks;
         private @Nullable Attempt attempt;
         private @Nullable List<Claim> claimsInTable;
+
+        /** The tickets that wait until it has been applied. */
+        final List<Ticket> waiters = new ArrayList<>(0);
 
         private Entry(long number, Command.Validate command) {
             this.number = number;

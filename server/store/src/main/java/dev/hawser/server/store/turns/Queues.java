@@ -2,11 +2,11 @@ package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.server.store.claims.ClaimTable;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,11 @@ final class Queues {
     final ClaimTable<Seniority> frontClaims = newTable();
     final ClaimTable<Seniority> grantedClaims = newTable();
     final ClaimTable<Seniority> grantedLongClaims = newTable();
-    final Set<Ticket> atFront = new LinkedHashSet<>();
 
     final SearchRations rations;
+
+    /** The tickets whose turns may have come since they were last looked at. Some may have left the front since. */
+    private final Deque<Ticket> due = new ArrayDeque<>();
 
     Queues(SearchRations rations) {
         this.rations = rations;
@@ -71,6 +73,30 @@ final class Queues {
         }
         moveTo(Ticket.Stage.GRANTED, ticket);
         return true;
+    }
+
+    /** Has a ticket at the front looked at again. */
+    void wake(Ticket ticket) {
+        if (!ticket.isDue && ticket.stage == Ticket.Stage.AT_FRONT) {
+            ticket.isDue = true;
+            due.add(ticket);
+        }
+    }
+
+    boolean hasDue() {
+        return !due.isEmpty();
+    }
+
+    /** Returns the ticket at the front that was woken longest ago, or null. It needs no other look until it is woken again. */
+    @Nullable
+    Ticket takeDue() {
+        for (Ticket ticket = due.poll(); ticket != null; ticket = due.poll()) {
+            ticket.isDue = false;
+            if (ticket.stage == Ticket.Stage.AT_FRONT) {
+                return ticket;
+            }
+        }
+        return null;
     }
 
     Ticket ticketOf(ClaimTable.Held<Seniority> held) {
@@ -131,9 +157,9 @@ final class Queues {
 
     private void moveTo(Ticket.Stage stage, Ticket ticket) {
         if (ticket.stage == Ticket.Stage.AT_FRONT) {
-            atFront.remove(ticket);
             frontClaims.remove(ticket.claims(), ticket.seniority);
         } else if (ticket.stage == Ticket.Stage.GRANTED) {
+            ticket.olderWaiters.forEach(this::wake);
             grantedClaims.remove(ticket.claims(), ticket.seniority);
             if (ticket.request.isLong()) {
                 grantedLongClaims.remove(ticket.claims(), ticket.seniority);
@@ -145,7 +171,7 @@ final class Queues {
             ticket.claims = List.of();
         }
         if (stage == Ticket.Stage.AT_FRONT) {
-            atFront.add(ticket);
+            wake(ticket);
             frontClaims.add(ticket.claims(), ticket.seniority);
         } else if (stage == Ticket.Stage.GRANTED) {
             grantedClaims.add(ticket.claims(), ticket.seniority);

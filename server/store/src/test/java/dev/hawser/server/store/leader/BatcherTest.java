@@ -71,6 +71,18 @@ class BatcherTest {
                 .isBetween(0, 2 * context.settings().pipelinedCommands());
     }
 
+    @Test
+    void aHotCommandLeavesAloneAndAtOnceThoughOthersWaitForTheirBatch() {
+        log(50, Haste.LINGER);
+        log(1, Haste.OVERTAKE);
+
+        batcher.proposeOvertaking();
+        assertThat(replica.proposed).hasSize(1);
+        applyAll();
+
+        assertThat(applied).containsExactly(Haste.OVERTAKE);
+    }
+
     private void log(int count, Haste haste) {
         for (int i = 0; i < count; i++) {
             batcher.log(null, haste, unused -> applied.add(haste));
