@@ -1,3 +1,4 @@
+import { find, type Match } from './remote/find.js';
 import { FETCH_IN_BODY, fetchWith } from './remote/fetch.js';
 import { valuesIn } from './compute/results.js';
 import type { ConnectionState } from './connection/connection.js';
@@ -136,6 +137,18 @@ export class Hawser extends Handle {
   fetch<T>(block: (context: ReadContext) => T): Promise<T> {
     requireOutsideBody(FETCH_IN_BODY);
     return fetchWith(this.#engine.calls.fetcher, block, this.#deadlineMs);
+  }
+
+  /**
+   * Asks an index that the servers keep for the entries whose field has the value, and resolves to them by share and key. No share need be open,
+   * and those that the token may not read are left out. The answer is of one moment, which has every commit that was confirmed before the call.
+   * An operator makes such an index with `hawser index create`.
+   */
+  find<V = unknown>(index: string, value: unknown): Promise<Match<V>[]> {
+    requireOutsideBody(
+      'A body cannot look things up, as its commit would not be checked against that. Look up first, and follow the reference in the body.',
+    );
+    return find(this.#engine.requests, index, value, this.#deadlineMs);
   }
 
   /** @internal Returns another handle on a share that is open, without waiting for its copy to be current. */

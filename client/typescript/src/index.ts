@@ -63,3 +63,4 @@ export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js
 export type { Changes, ReadContext, Snapshot } from './view/snapshot.js';
 export type { Unsubscribe } from './watch/listeners.js';
 export type { TransactionId } from './wire/id.js';
+export type { Match } from './remote/find.js';

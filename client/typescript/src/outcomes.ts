@@ -4,11 +4,13 @@ import type { TransactionId } from './wire/id.js';
  * - `conflict`: it lost to other transactions, or queued behind them, until its deadline.
  * - `guardFailed`: the condition of an update did not hold, or its object was absent.
  * - `outOfBounds`: a counter would have left its bounds.
+ * - `duplicate`: two objects would have had one value in a unique index. The conflict names the other, if the token may read it.
  * - `nothingChanged`: it called `awaitChange`, and nothing that it read changed by the deadline.
  * - `inDoubt`: it needed an object whose latest commit stayed in doubt until the deadline.
  * - `fenced`: its id was resolved before it could commit.
  */
-export type AbortReason = 'conflict' | 'guardFailed' | 'outOfBounds' | 'nothingChanged' | 'inDoubt' | 'fenced';
+export type AbortReason =
+  'conflict' | 'guardFailed' | 'outOfBounds' | 'duplicate' | 'nothingChanged' | 'inDoubt' | 'fenced';
 
 /**
  * - `tooLate`: its body took most of its deadline, or the deadline was too short for it to be sent at all.

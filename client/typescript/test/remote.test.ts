@@ -78,3 +78,29 @@ test('an append needs no copy, and ends with its share', async () => {
   await expect(append()).rejects.toThrow(ShareDeletedError);
   await expect(stranger.remote('remote/events')).rejects.toThrow(NoSuchShareError);
 });
+
+test('a unique index finds a container, and names it to a second writer', async () => {
+  const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
+  const first = (await owner.create('indexed/1')).map<{ number: string }>('slots', 'integer');
+  await owner.transact((tx) => first.put(tx, 7, { number: 'MSKU1' }));
+  await owner.admin('create-index', {
+    name: 'numbers',
+    pattern: 'indexed/*',
+    map: 'slots',
+    field: 'number',
+    unique: true,
+  });
+
+  const matches = await stranger.find('numbers', 'MSKU1');
+  expect(matches).toMatchObject([{ share: 'indexed/1', map: 'slots', key: 7, value: { number: 'MSKU1' } }]);
+  expect(await stranger.transact((tx) => follow(tx, matches[0]!.ref))).toEqual({ number: 'MSKU1' });
+  expect(await stranger.find('numbers', 'MSKU2')).toEqual([]);
+  await expect(stranger.find('nameless', 1)).rejects.toThrow(/no index/);
+
+  const second = (await stranger.create('indexed/2')).map('slots');
+  expect(await stranger.tryTransact((tx) => second.put(tx, 'a', { number: 'MSKU1' }))).toMatchObject({
+    status: 'aborted',
+    reason: 'duplicate',
+    conflict: { share: 'indexed/1', key: 'slots/7' },
+  });
+});

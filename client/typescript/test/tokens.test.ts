@@ -60,3 +60,20 @@ test('one session outlives its first token if that is renewed, and ends if it is
   await renewing.transact((tx) => lifts.add(tx, 1));
   expect(dials).toBe(1);
 });
+
+test('neither a lookup nor a refusal shows a share that the token may not read', async () => {
+  const admin = await connectWith(await cluster.ask('token root 600 admin:*'));
+  const clerk = await connectWith(await cluster.ask('token clerk 600 write:depot/open'));
+  await admin.admin('create-index', { name: 'n', pattern: 'depot/*', map: 'slots', field: 'number', unique: true });
+  const [secret] = await admin.create(['depot/secret', 'depot/open']);
+  await admin.transact((tx) => secret!.map('slots').put(tx, 'a', { number: 'X' }));
+
+  expect(await admin.find('n', 'X')).toHaveLength(1);
+
+  const slots = (await clerk.remote('depot/open')).map('slots');
+  const outcome = await clerk.tryTransact((tx) => slots.put(tx, 'b', { number: 'X' }));
+
+  expect(outcome).toMatchObject({ status: 'aborted', reason: 'duplicate', conflict: undefined });
+  expect(await clerk.find('n', 'X')).toEqual([]);
+  await expect(clerk.remote('depot/secret')).rejects.toMatchObject({ reason: 'denied' });
+});

@@ -11,6 +11,7 @@ interface Replies {
   reopen: Incoming<'opened'>;
   listShares: Incoming<'shareNames'>;
   locate: Incoming<'located'>;
+  find: Incoming<'hits'>;
   fetch: Incoming<'fetched'>;
   openFeed: Incoming<'consumers'>;
   readFeed: Incoming<'feedPage'> | Incoming<'notRetained'>;

@@ -14,6 +14,7 @@ export type Question =
   | { kind: 'reopen'; shares: readonly number[]; views: readonly number[] }
   | { kind: 'listShares'; prefix: string }
   | { kind: 'locate'; name: string }
+  | { kind: 'find'; index: string; value: Uint8Array }
   /** Without a generation, it means whichever share has the name. */
   | { kind: 'fetch'; share: string; generation?: number; time: number; latest: boolean; selection: Selection }
   | { kind: 'openFeed'; consumer: string; pattern: string; fromNow: boolean }
@@ -146,6 +147,8 @@ function write(out: Writer, message: ToGateway): Writer {
     }
     case 'askPresent':
       return out.byte(85).varint(message.request).string(message.pattern).varint(message.knownVersion);
+    case 'find':
+      return out.byte(91).varint(message.request).string(message.index).bytes(message.value);
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':

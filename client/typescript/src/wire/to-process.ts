@@ -41,6 +41,7 @@ const DENIALS = [
   'shareDeleted',
   'outOfBounds',
   'readOnly',
+  'duplicate',
 ] as const;
 const CONTENTS = ['entries', 'netChange', 'freshCopy', 'resumedCopy'] as const;
 const RESOLUTIONS = ['committed', 'nothingWritten', 'expired'] as const;
@@ -68,6 +69,7 @@ export type ToProcess =
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
+  | { kind: 'hits'; request: number; hits: { share: string; generation: number; key: Key; object: Uint8Array }[] }
   | {
       kind: 'fetched';
       request: number;
@@ -146,7 +148,7 @@ const readString = (input: Reader) => input.string();
 const readProblem = (input: Reader): Problem => ({ code: input.oneOf(PROBLEMS), text: input.string() });
 function readDenial(input: Reader): Denial {
   const denial = { reason: input.oneOf(DENIALS), share: input.varint(), key: input.key() };
-  if (denial.reason !== 'guardFailed' || input.byte() === 0) return denial;
+  if ((denial.reason !== 'guardFailed' && denial.reason !== 'duplicate') || input.byte() === 0) return denial;
   return { ...denial, found: { object: input.byte() === 0 ? undefined : input.bytes() } };
 }
 
@@ -206,6 +208,17 @@ function readMessage(input: Reader): ToProcess {
         share: input.varint(),
         group: input.varint(),
         leader: input.varint(),
+      };
+    case 91:
+      return {
+        kind: 'hits',
+        request: input.varint(),
+        hits: input.list((hit) => ({
+          share: hit.string(),
+          generation: hit.varint(),
+          key: hit.key(),
+          object: hit.bytes(),
+        })),
       };
     case 90:
       return {

@@ -6,6 +6,7 @@ import dev.hawser.cli.admin.ConsumersCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
+import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.admin.MergeCommand;
 import dev.hawser.cli.admin.MoveCommand;
 import dev.hawser.cli.admin.ReadOnlyCommand;
@@ -71,6 +72,7 @@ import picocli.CommandLine.ScopeType;
             WatchCommand.class,
             ChangesCommand.class,
             ConsumersCommand.class,
+            IndexCommand.class,
             ResolveCommand.class,
             DeleteCommand.class,
         })

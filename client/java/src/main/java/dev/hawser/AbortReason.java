@@ -8,6 +8,12 @@ public enum AbortReason {
     GUARD_FAILED,
     /** A {@link SharedCounter} would have left its bounds. The body is not run again. */
     OUT_OF_BOUNDS,
+
+    /**
+     * Two objects would have had one value in a unique index. The conflict names the other object, if this identity may read it and the
+     * first answer was not lost. The body is not run again.
+     */
+    DUPLICATE,
     /** It called {@link Transaction#awaitChange}, and nothing that it read changed by the deadline. */
     NOTHING_CHANGED,
     /** It needed an object whose latest commit stayed in doubt until the deadline. */

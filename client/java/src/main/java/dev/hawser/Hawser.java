@@ -98,6 +98,19 @@ public interface Hawser extends AutoCloseable {
     /** Does what {@link #fetch} does, without blocking. The block runs on the connection's executor. */
     <T extends @Nullable Object> CompletableFuture<T> fetchAsync(Function<ReadContext, T> block);
 
+    /**
+     * Asks an index that the servers keep for the entries whose field has the value, and returns them by share and key. No share need be open,
+     * and those that this identity may not read are left out. The answer is of one moment, which has every commit that was confirmed before
+     * the call. An operator makes such an index with {@code hawser index create}. Blocks.
+     *
+     * @throws HawserException if there is no such index, or if over 25,000 entries of one group have the value
+     * @throws IllegalStateException inside a transaction's body. Look up first, and follow the {@linkplain Match#ref reference} in the body
+     */
+    List<Match> find(String index, Object value);
+
+    /** Does what {@link #find} does, without blocking. */
+    CompletableFuture<List<Match>> findAsync(String index, Object value);
+
     /** Asks the cluster for the names of the shares that start with the prefix, in order. Blocks. */
     List<String> list(String prefix);
 

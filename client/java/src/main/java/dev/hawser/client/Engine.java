@@ -227,6 +227,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(lost.request(), lost);
         } else if (message instanceof ToProcess.Fetched fetched) {
             requests.onReply(fetched.request(), fetched);
+        } else if (message instanceof ToProcess.Hits hits) {
+            requests.onReply(hits.request(), hits);
         } else if (message instanceof ToProcess.Located located) {
             requests.onReply(located.request(), located);
         } else if (message instanceof ToProcess.Ticket ticket) {

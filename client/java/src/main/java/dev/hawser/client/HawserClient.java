@@ -6,6 +6,7 @@ import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Lease;
+import dev.hawser.Match;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
 import dev.hawser.ReadContext;
@@ -23,6 +24,7 @@ import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.remote.FetchCall;
@@ -219,6 +221,21 @@ public final class HawserClient implements Hawser {
     private <T extends @Nullable Object> FetchCall<T> newFetch(Function<ReadContext, T> block) {
         long untilMicros = loop.nowMicros() + deadlineMicros;
         return new FetchCall<>(engine.fetcher, block, () -> loop.nowMicros() >= untilMicros);
+    }
+
+    @Override
+    public List<Match> find(String index, Object value) {
+        return await(() -> engine.questions.lookUp(index, ObjectMapper.encodeField(value)));
+    }
+
+    @Override
+    public CompletableFuture<List<Match>> findAsync(String index, Object value) {
+        return offLoop(engine.questions.lookUp(index, ObjectMapper.encodeField(value)));
+    }
+
+    /** Completes once an index has been built. If it is unique, and some entries had one value before it was enforced, it gives those. */
+    public CompletableFuture<List<Match>> duplicatesAsync(String index) {
+        return offLoop(engine.questions.lookUp(index, new byte[0]));
     }
 
     @Override

@@ -1,22 +1,27 @@
 package dev.hawser.client;
 
 import dev.hawser.HawserException;
+import dev.hawser.Match;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
+import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
 import dev.hawser.client.view.Views;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.values.Values;
@@ -140,6 +145,18 @@ final class Questions {
         return problem.code() == Problem.Code.NO_SUCH_SHARE
                 ? new NoSuchShareException(share)
                 : Problems.toException(problem);
+    }
+
+    CompletableFuture<List<Match>> lookUp(String index, byte[] value) {
+        InsideBody.forbidRead("find()");
+        if (value.length > Fields.MAX_OBJECT_BYTES) {
+            throw new IllegalArgumentException("No object can have a value of " + value.length + " bytes.");
+        }
+        return ifSendable(
+                        List.of(index),
+                        () -> ask(number -> new ToGateway.Find(number, index, Slice.of(value)), ToProcess.Hits.class))
+                .thenApply(found ->
+                        found.hits().stream().<Match>map(StoredMatch::new).toList());
     }
 
     CompletableFuture<ShareLocation> locate(String name) {

@@ -5,6 +5,7 @@ import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.Lease;
+import dev.hawser.Match;
 import dev.hawser.Outcome;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
@@ -151,6 +152,16 @@ final class TracedHawser implements Hawser {
     @Override
     public <T extends @Nullable Object> CompletableFuture<T> fetchAsync(Function<ReadContext, T> block) {
         return hawser.fetchAsync(block);
+    }
+
+    @Override
+    public List<Match> find(String index, Object value) {
+        return hawser.find(index, value);
+    }
+
+    @Override
+    public CompletableFuture<List<Match>> findAsync(String index, Object value) {
+        return hawser.findAsync(index, value);
     }
 
     @Override

@@ -107,6 +107,11 @@ record GroupServices(
         }
 
         @Override
+        public void keepIndexesOf(Directory directory) {
+            store.keepIndexesOf(directory);
+        }
+
+        @Override
         public List<Integer> pursueMerge(Directory directory) {
             return store.pursueMerge(directory);
         }

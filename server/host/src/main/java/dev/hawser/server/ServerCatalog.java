@@ -325,6 +325,16 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public void read(boolean afresh, Loop loop, Answer<Directory> answer) {
+        Directory copy = control.copy().latest();
+        if (afresh || copy == null) {
+            control.loop().execute(() -> control.client().refresh(answer.on(loop)));
+        } else {
+            answer.accept(copy);
+        }
+    }
+
+    @Override
     public void list(String prefix, Loop loop, Answer<List<ShareEntry>> answer) {
         control.loop().execute(() -> finder.list(prefix, answer.on(loop)));
     }

@@ -11,10 +11,12 @@ import dev.hawser.client.connection.Problems;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.View;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.Problem;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -179,6 +181,16 @@ final class Diagnosis {
                 RefusalReason.UNAVAILABLE,
                 "Share '" + share + "' is unavailable: its group has no majority, or is cut off from "
                         + "this gateway. The cluster's status tells which.");
+    }
+
+    /** The holder may be in a share that this process has never used. */
+    Ending duplicate(Denial denial) {
+        byte[] share = denial.found() == null ? null : denial.found().object();
+        Conflict holder = share == null
+                ? null
+                : new Conflict(
+                        Values.text(Slice.of(share)), CollectionKey.describe(denial.key()), call.options.label());
+        return Ending.of(new Outcome.Aborted<>(call.publicId, AbortReason.DUPLICATE, call.runs(), holder));
     }
 
     /** Words a denial that no rerun would cure. */

@@ -45,7 +45,9 @@ public record Denial(
         /** A counter lies outside the bounds that it sets. */
         OUT_OF_BOUNDS(false),
         /** An operator has made the cluster read-only. */
-        READ_ONLY(false);
+        READ_ONLY(false),
+        /** Another object has its value in a unique index. The denial names that object, and what it has found is the name of its share. */
+        DUPLICATE(false);
 
         private final boolean worthRetrying;
 
@@ -65,7 +67,7 @@ public record Denial(
         /** Tells whether it judges what the body made of its reads, and so is true only if those were current. */
         public boolean restsOnReads() {
             return switch (this) {
-                case GUARD_FAILED, OUT_OF_BOUNDS, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL -> true;
+                case GUARD_FAILED, OUT_OF_BOUNDS, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL, DUPLICATE -> true;
                 default -> false;
             };
         }
@@ -85,6 +87,11 @@ public record Denial(
         return new Denial(reason, share, key, other);
     }
 
+    /** Returns what a sender may be told who may not read its share. */
+    public Denial withoutContents() {
+        return reason == Reason.DUPLICATE ? of(reason) : with(null);
+    }
+
     /** Writes it without what was found, as it is logged, and told to other groups. */
     public void write(ByteWriter out) {
         key.write(out.writeEnum(reason).writeVarint(share));
@@ -96,12 +103,16 @@ public record Denial(
 
     /** Writes what a message for the attempt's sender has after the denial itself. */
     public void writeFound(ByteWriter out) {
-        if (reason == Reason.GUARD_FAILED) {
+        if (mayHaveFound()) {
             Found.write(found, out);
         }
     }
 
     public Denial readFound(ByteReader in) {
-        return reason == Reason.GUARD_FAILED ? with(Found.read(in)) : this;
+        return mayHaveFound() ? with(Found.read(in)) : this;
+    }
+
+    private boolean mayHaveFound() {
+        return reason == Reason.GUARD_FAILED || reason == Reason.DUPLICATE;
     }
 }

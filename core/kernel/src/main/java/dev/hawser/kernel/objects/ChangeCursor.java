@@ -115,7 +115,7 @@ public final class ChangeCursor {
     }
 
     /** Returns where a put's object or a patch's fields start. They reach to the change's end. */
-    int dataStart() {
+    public int dataStart() {
         return dataStart;
     }
 }

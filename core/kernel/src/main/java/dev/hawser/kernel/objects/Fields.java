@@ -27,9 +27,13 @@ public final class Fields {
 
     /** Returns the value of a field, or null if the object has none. */
     public static @Nullable Slice find(byte[] object, String name) {
-        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
-        for (var field = FieldWalk.over(object); field.present; field.advance()) {
-            if (Arrays.equals(object, field.nameStart, field.nameEnd, wanted, 0, wanted.length)) {
+        return find(object, 0, object.length, name.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Does the same for a part of an array. In a patch, an empty value removes the field. */
+    public static @Nullable Slice find(byte[] object, int from, int to, byte[] wanted) {
+        for (var field = new FieldWalk().startOn(object, from, to); field.present; field.advance()) {
+            if (field.compareName(wanted, 0, wanted.length) == 0) {
                 return new Slice(object, field.valueStart, field.end - field.valueStart);
             }
         }

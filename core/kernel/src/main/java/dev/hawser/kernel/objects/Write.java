@@ -40,18 +40,23 @@ public sealed interface Write
 
     /** Returns the size of the object or patch that it carries, or 0. */
     default int fieldBytes() {
+        return carriedFields().length + (this instanceof Compute update ? update.program().length : 0);
+    }
+
+    /** Returns that object or patch, or no fields. */
+    default byte[] carriedFields() {
         if (this instanceof Change.Put put) {
-            return put.object().length;
+            return put.object();
         } else if (this instanceof Change.Patch patch) {
-            return patch.fields().length;
+            return patch.fields();
         } else if (this instanceof PatchIfPresent patch) {
-            return patch.fields().length;
+            return patch.fields();
         } else if (this instanceof Replace replace) {
-            return replace.fields().length;
+            return replace.fields();
         } else if (this instanceof Compute update) {
-            return update.fields().length + update.program().length;
+            return update.fields();
         }
-        return this instanceof Append append ? append.object().length : 0;
+        return this instanceof Append append ? append.object() : Fields.NONE;
     }
 
     /** Patches an object, and does nothing if it is absent. */

@@ -260,6 +260,17 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /**
+     * Asks an index for the objects whose field has an encoded value, in the shares that the process may read. The answer is {@code Hits}.
+     * With an empty value, an admin asks a unique index for some objects that have one value all the same.
+     */
+    record Find(int request, String index, Slice value) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(91).writeVarint(request).writeString(index).writeSlice(value);
+        }
+    }
+
     /** Asks for the names of the shares that the process may read. */
     record ListShares(int request, String prefix) implements ToGateway {
         @Override
@@ -602,6 +613,7 @@ public sealed interface ToGateway extends Message {
             case 80 -> new OpenFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean());
             case 81 -> new ReadFeed(in.readInt(), in.readString(), HistoryPosition.read(in), in.readInt());
             case 82 -> new KeepPosition(in.readInt(), in.readString(), in.readVarint(), HistoryPosition.read(in));
+            case 91 -> new Find(in.readInt(), in.readString(), Slice.of(in.readBytes()));
             case 90 ->
                 new Fetch(
                         in.readInt(),

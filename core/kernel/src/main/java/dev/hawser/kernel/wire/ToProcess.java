@@ -12,6 +12,7 @@ import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.objects.TxId;
 import java.util.Collections;
 import java.util.List;
@@ -469,6 +470,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Answers {@code Find}. */
+    record Hits(int request, List<Hit> hits) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(91).writeVarint(request).writeList(hits, Hit::write);
+        }
+    }
+
     record FeedPage(int request, HistoryPage page) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
@@ -541,6 +550,7 @@ public sealed interface ToProcess extends Message {
                         in.readList(ConsumerEntry::read),
                         in.readList(ByteReader::readVarint));
             case 81 -> new FeedPage(in.readInt(), HistoryPage.read(in));
+            case 91 -> new Hits(in.readInt(), in.readList(Hit::read));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
             case 83 ->

@@ -21,6 +21,7 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
@@ -115,6 +116,7 @@ class WireVectorsTest {
                 "fetch",
                 new ToGateway.Fetch(
                         8, "a", 2, 300, true, new Selection(new KeyRange(Key.of("a"), Key.of("b")), 5, true)));
+        messages.put("find", new ToGateway.Find(8, "a", Slice.of(new byte[] {2})));
         messages.put("keep", new ToGateway.Keep(8, List.of("a")));
         messages.put("delete", new ToGateway.Delete(9, 300));
         messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
@@ -213,6 +215,8 @@ class WireVectorsTest {
                         8, 7, 2, 3, new Extract(4, 300, new KeyRange(Key.of("a"), Key.of("b")), Slice.of(new byte[] {
                             1, 1, 97, 0
                         }))));
+        messages.put("hits", new ToProcess.Hits(8, List.of(new Hit("a", 2, Key.of("b"), Slice.of(new byte[] {0, 1, 2
+        })))));
         messages.put("done", new ToProcess.Done(9));
         messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));

@@ -182,7 +182,8 @@ public sealed interface Command extends Message {
                             names,
                             name -> restored.getOrDefault(name, next),
                             groupsOf(state.layout()),
-                            directory.placement())));
+                            directory.placement(),
+                            directory.indexes())));
         }
 
         private List<Integer> groupsOf(Layout layout) {
@@ -354,6 +355,33 @@ public sealed interface Command extends Message {
         @Override
         public void write(ByteWriter out) {
             order.write(out.writeByte(90));
+        }
+    }
+
+    /** Orders an index, at a cluster time. The groups then build it by themselves. */
+    record CreateIndex(IndexDefinition index, long time) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            return state.with(directory.with(directory.indexes().with(index, time, directory)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            index.write(out.writeByte(91));
+            out.writeVarint(time);
+        }
+    }
+
+    record DropIndex(String name, long time) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().with(state.directory().indexes().without(name, time)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(92).writeString(name).writeVarint(time);
         }
     }
 
@@ -595,6 +623,7 @@ public sealed interface Command extends Message {
             if (entry == null || entry.deleting()) {
                 throw new Refusal(Problem.Code.NO_SUCH_SHARE, "the share has been deleted");
             }
+            directory.indexes().admit(entry.name(), to);
             boolean stays = entry.group() == to;
             Refusal.unless(
                     entry.movingTo() != to || !entry.callingOff(),
@@ -639,6 +668,7 @@ public sealed interface Command extends Message {
         record Begin() implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
+                state.directory().indexes().admitMerge();
                 Layout layout = state.layout();
                 return layout.merges().isUnderWay() || layout.groupCount() == 1
                         ? state
@@ -779,6 +809,8 @@ public sealed interface Command extends Message {
             case 102 -> new MergeStep.MoveShares(in.readList(ByteReader::readInt));
             case 103 -> new MergeStep.EndGroups();
             case 104 -> new MergeStep.Retire(in.readInt());
+            case 91 -> new CreateIndex(IndexDefinition.read(in), in.readVarint());
+            case 92 -> new DropIndex(in.readString(), in.readVarint());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };

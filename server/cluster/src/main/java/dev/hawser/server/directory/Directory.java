@@ -22,7 +22,8 @@ public record Directory(
         Shares shares,
         ReadOnly readOnly,
         Releases releases,
-        Revocations revocations) {
+        Revocations revocations,
+        Indexes indexes) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -49,7 +50,8 @@ public record Directory(
                 Shares.NONE,
                 ReadOnly.NEVER,
                 new Releases(Versions.CLUSTER.newest(), List.of()),
-                Revocations.NONE);
+                Revocations.NONE,
+                Indexes.NONE);
     }
 
     /**
@@ -67,7 +69,7 @@ public record Directory(
 
     Directory with(History next) {
         return new Directory(
-                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations);
+                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations, indexes);
     }
 
     Directory with(Provenance next) {
@@ -83,7 +85,8 @@ public record Directory(
                         shares,
                         readOnly,
                         releases,
-                        revocations);
+                        revocations,
+                        indexes);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -106,7 +109,8 @@ public record Directory(
                         shares,
                         readOnly,
                         releases,
-                        revocations);
+                        revocations,
+                        indexes);
     }
 
     Directory with(Shares next) {
@@ -122,22 +126,68 @@ public record Directory(
                         next,
                         readOnly,
                         releases,
-                        revocations);
+                        revocations,
+                        indexes);
+    }
+
+    Directory with(Indexes next) {
+        return new Directory(
+                cluster,
+                secret,
+                placement,
+                history.next(),
+                provenance,
+                layout,
+                shares,
+                readOnly,
+                releases,
+                revocations,
+                next);
     }
 
     Directory with(ReadOnly next) {
         return new Directory(
-                cluster, secret, placement, history.next(), provenance, layout, shares, next, releases, revocations);
+                cluster,
+                secret,
+                placement,
+                history.next(),
+                provenance,
+                layout,
+                shares,
+                next,
+                releases,
+                revocations,
+                indexes);
     }
 
     Directory with(Releases next) {
         return new Directory(
-                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, next, revocations);
+                cluster,
+                secret,
+                placement,
+                history.next(),
+                provenance,
+                layout,
+                shares,
+                readOnly,
+                next,
+                revocations,
+                indexes);
     }
 
     Directory with(Revocations next) {
         return new Directory(
-                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, releases, next);
+                cluster,
+                secret,
+                placement,
+                history.next(),
+                provenance,
+                layout,
+                shares,
+                readOnly,
+                releases,
+                next,
+                indexes);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
@@ -154,6 +204,7 @@ public record Directory(
         layout.merges().write(out);
         releases.write(out);
         revocations.write(out);
+        indexes.write(out);
         return out.toSlice();
     }
 
@@ -181,6 +232,7 @@ public record Directory(
         // Those of format 7 end here.
         Releases releases = in.hasMore() ? Releases.read(in) : Releases.FIRST;
         Revocations revocations = in.hasMore() ? Revocations.read(in) : Revocations.NONE;
+        Indexes indexes = in.hasMore() ? Indexes.read(in) : Indexes.NONE;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();
@@ -197,7 +249,8 @@ public record Directory(
                         shares,
                         readOnly,
                         releases,
-                        revocations);
+                        revocations,
+                        indexes);
     }
 
     public void write(ByteWriter out) {

@@ -120,7 +120,11 @@ public final class OfflineDirectory implements SealedLog.Player {
                 before.shares(),
                 before.readOnly(),
                 new Releases(before.releases().version(), List.of()),
-                before.revocations());
+                before.revocations(),
+                // A group may enforce an index whose order the directory has lost.
+                new Indexes(
+                        Math.max(startTime, before.indexes().orderedAt()),
+                        before.indexes().all()));
         return new DirectoryState(directory, closedShares == null ? old.fencedThrough() : startTime, old.orders());
     }
 

@@ -190,7 +190,11 @@ public final class Shares {
 
     /** Adds those that are missing, each with the generation that the function gives its name. */
     Shares create(
-            List<String> names, ToLongFunction<String> generations, List<Integer> groups, SharePlacement placement) {
+            List<String> names,
+            ToLongFunction<String> generations,
+            List<Integer> groups,
+            SharePlacement placement,
+            Indexes indexes) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(
@@ -203,7 +207,7 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new ShareAssigner(this, byNaturalKey, generations, groups).deal(missing, placement));
+                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes).deal(missing, placement));
     }
 
     /** Replaces the entry that has the same id. */

@@ -4,13 +4,14 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import java.util.List;
 
@@ -105,11 +106,28 @@ public sealed interface ToHistory extends Message {
         }
     }
 
-    /** Says that a group cannot answer for a share: it has moved or been deleted, or a commit on what is asked for is in doubt. */
-    record Unreadable(long request, Denial.Reason reason) implements ToHistory {
+    /** Answers {@code ToGroup.AskHolders}. The hits hold at each time from {@code since} to {@code through}. */
+    record Holders(long request, Bookmark bookmark, int storeSet, long since, long through, List<Hit> hits)
+            implements ToHistory {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(91).writeLong(request).writeEnum(reason);
+            bookmark.write(out.writeByte(92).writeLong(request));
+            out.writeVarint(storeSet).writeVarint(since).writeVarint(through).writeList(hits, Hit::write);
+        }
+    }
+
+    /** Says why a group cannot answer either of those. */
+    record Unreadable(long request, Problem problem) implements ToHistory {
+        public static final Problem IN_DOUBT = new Problem(
+                Problem.Code.UNAVAILABLE, "a commit on those objects is in doubt, as one of its groups is down");
+        public static final Problem ELSEWHERE = new Problem(
+                Problem.Code.UNAVAILABLE,
+                "a share has just been created, moved or deleted, and not all servers have heard");
+        public static final Problem DELETED = new Problem(Problem.Code.NO_SUCH_SHARE, "the share has been deleted");
+
+        @Override
+        public void write(ByteWriter out) {
+            problem.write(out.writeByte(91).writeLong(request));
         }
     }
 
@@ -136,7 +154,15 @@ public sealed interface ToHistory extends Message {
             case 3 -> new Lacking(in.readLong(), in.readVarint());
             case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
             case 90 -> new Extracted(in.readLong(), Bookmark.read(in), in.readInt(), Extract.read(in));
-            case 91 -> new Unreadable(in.readLong(), in.readEnum(Denial.Reason.values()));
+            case 91 -> new Unreadable(in.readLong(), Problem.read(in));
+            case 92 ->
+                new Holders(
+                        in.readLong(),
+                        Bookmark.read(in),
+                        in.readInt(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readList(Hit::read));
             case 5 -> new Blocks(in.readLong(), in.readSlice());
             case 6 -> new Consumers(in.readLong(), in.readVarint(), in.readVarint(), in.readList(ConsumerEntry::read));
             default -> throw new MalformedException("unknown kind of message about the history: " + kind);

@@ -82,7 +82,7 @@ class SharePlacementTest {
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
         assertThat(Shares.NONE
-                        .create(names, name -> 0, upTo(GROUPS), NEIGHBOURS)
+                        .create(names, name -> 0, upTo(GROUPS), NEIGHBOURS, Indexes.NONE)
                         .count())
                 .isEqualTo(401);
     }
@@ -91,7 +91,11 @@ class SharePlacementTest {
         Shares shares = first;
         for (int from = 0; from < names.size(); from += atOnce) {
             shares = shares.create(
-                    names.subList(from, Math.min(names.size(), from + atOnce)), name -> 0, upTo(groups), placement);
+                    names.subList(from, Math.min(names.size(), from + atOnce)),
+                    name -> 0,
+                    upTo(groups),
+                    placement,
+                    Indexes.NONE);
         }
         return shares;
     }

@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Confirmation;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.ReadOnly;
@@ -278,5 +279,10 @@ final class ScriptedCatalog implements Catalog {
         } else {
             answer.on(loop).accept("{}");
         }
+    }
+
+    @Override
+    public void read(boolean afresh, Loop loop, Answer<Directory> answer) {
+        answer.fail(new Problem(Problem.Code.UNAVAILABLE, "this catalog has no directory"));
     }
 }

@@ -8,6 +8,7 @@ import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
@@ -57,6 +58,16 @@ public final class Admin {
             Refusal.unless(revocation.kind() != null && revocation.value() != null, "say what to revoke");
             return () -> revoke(revocation, call);
         }
+        if (command.equals("create-index")) {
+            IndexDefinition index = Json.read(arguments, IndexDefinition.class);
+            return () -> submit(
+                    new Command.CreateIndex(index, control.client().clusterTime()), "the index is being built", call);
+        }
+        if (command.equals("drop-index")) {
+            String name = Json.read(arguments, IndexDefinition.class).name();
+            return () -> submit(
+                    new Command.DropIndex(name, control.client().clusterTime()), "the index has been dropped", call);
+        }
         Order order = Json.read(arguments, Order.class);
         return () -> dispatch(command, order, call);
     }
@@ -105,6 +116,12 @@ public final class Admin {
                 submit(new Command.SetStanding(server, Standing.ACTIVE), "server " + server + " is active", call);
             case "remove" ->
                 submit(new Command.SetStanding(server, Standing.LEAVING), "server " + server + " is leaving", call);
+            case "indexes" ->
+                control.client()
+                        .refresh(answer.after(
+                                latest -> answer.accept(new IndexDefinition.Listing(latest.indexes().all().stream()
+                                        .map(IndexDefinition::of)
+                                        .toList()))));
             case "move" -> move(order, call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
             case "stop-read-only" -> setReadOnly(false, "the cluster takes writes", call);

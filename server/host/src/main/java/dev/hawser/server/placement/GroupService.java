@@ -48,4 +48,7 @@ public interface GroupService {
     interface Factory {
         GroupService create(GroupEntry group, Loop loop);
     }
+
+    /** Takes the directory at each tick. Any version will do, however old. */
+    default void keepIndexesOf(Directory directory) {}
 }

@@ -208,6 +208,9 @@ final class ReplicaSupervisor {
             service.holdBack(
                     (entry.addedIn() != 0 && !entry.led()) || directory.layout().isRetired(group));
         }
+        if (directory != null && !closed) {
+            service.keepIndexesOf(directory);
+        }
         if (group != Directory.GROUP && !hasReadAfresh) {
             reading.run(answer -> control.loop().execute(() -> control.client().refresh(answer.on(loop))), fresh -> {
                 hasReadAfresh = true;

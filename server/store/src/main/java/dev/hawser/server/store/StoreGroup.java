@@ -25,6 +25,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.feed.FeedTail;
 import dev.hawser.server.store.feed.FollowerFeeds;
 import dev.hawser.server.store.history.ReplicaHistory;
+import dev.hawser.server.store.index.Indexer;
 import dev.hawser.server.store.leader.EndedLeader;
 import dev.hawser.server.store.leader.Leader;
 import dev.hawser.server.store.safety.Applier;
@@ -49,6 +50,7 @@ public final class StoreGroup {
     private final ReplicaHistory history;
     private final Executor helper;
     private GroupState state;
+    private Indexer indexer;
     private @Nullable Replica replica;
     private @Nullable Leader leader;
     private @Nullable FollowerFeeds following;
@@ -101,6 +103,7 @@ public final class StoreGroup {
                 new Trace(loop, meters));
         tail = new FeedTail(settings.feedTailBytes());
         state = new GroupState(bornAfter);
+        indexer = new Indexer(context, state);
         state.recordIn(history);
         state.shareWorkWith(helper, context.settings().handOverBytes());
     }
@@ -149,6 +152,14 @@ public final class StoreGroup {
     /** Takes the directory's shares, by a version that is no older than this replica's start. */
     public void learn(Shares latest) {
         shares = latest;
+    }
+
+    /** Builds and drops indexes as the directory says. It must be called at every tick. */
+    public void keepIndexesOf(Directory directory) {
+        indexer.keep(directory);
+        if (leader != null) {
+            leader.enforce(directory.indexes());
+        }
     }
 
     /** Takes a leader's next steps in the moves of shares, and returns the shares whose moves have ended with them in this group. */
@@ -202,6 +213,7 @@ public final class StoreGroup {
         }
         state.catchUp();
         history.close();
+        indexer.stop();
         context.heap().forgetReplica(context.group());
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
@@ -233,7 +245,7 @@ public final class StoreGroup {
         if (context.nowMicros() >= countDataAtMicros) {
             countDataAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
             Heap.Use use = state.heapUse();
-            context.heap().noteReplica(context.group(), use);
+            context.heap().noteReplica(context.group(), indexer.addTo(use));
             droppedBytes += Math.max(0, objectBytes - use.objectBytes());
             objectBytes = use.objectBytes();
             tail.limitTo((int)
@@ -280,6 +292,7 @@ public final class StoreGroup {
             Applier.Result result = Applier.apply(state, index, command);
             context.clock().onLogged(state.last());
             tail.add(result.step(), context.nowMicros());
+            indexer.onApplied(result.step());
             if (following != null && mayFeedAsFollower()) {
                 following.onApplied();
             }
@@ -337,6 +350,8 @@ public final class StoreGroup {
                     objectBytes = 0;
                     state.catchUp();
                     state = restored;
+                    indexer.stop();
+                    indexer = new Indexer(context, state);
                     stopFollowing();
                     state.recordIn(history);
                     state.shareWorkWith(helper, context.settings().handOverBytes());

@@ -134,7 +134,7 @@ public final class Exchange {
     }
 
     /** Asks each of the groups, and answers with all their results in that order, or with the first failure. */
-    static <T> void askEach(List<Integer> groups, BiConsumer<Integer, Answer<T>> ask, Answer<List<T>> answer) {
+    public static <T> void askEach(List<Integer> groups, BiConsumer<Integer, Answer<T>> ask, Answer<List<T>> answer) {
         Map<Integer, T> results = new TreeMap<>();
         var failed = new AtomicBoolean();
         for (int group : groups) {

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.lookup;
 
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -46,8 +45,9 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
 
     private void read(ShareEntry share, ToGateway.Fetch fetch, Reader reader, Answer<ToProcess.Fetched> answer) {
         boolean isAny = fetch.generation() == ToGateway.Fetch.ANY_GENERATION;
-        Problem problem =
-                isAny || share.generation() == fetch.generation() ? reader.problemWith(share) : deleted(share);
+        Problem problem = isAny || share.generation() == fetch.generation()
+                ? reader.problemWith(share)
+                : ToHistory.Unreadable.DELETED;
         if (problem != null) {
             answer.fail(problem);
             return;
@@ -68,9 +68,11 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                         // A transaction's own commit puts it in the order of real time.
                         order(fetch.latest() ? cut.extract().since() : 0, cut.storeSet(), fetched, answer);
                     } else {
-                        Denial.Reason reason = ((ToHistory.Unreadable) reply).reason();
+                        Problem why = ((ToHistory.Unreadable) reply).problem();
                         answer.fail(
-                                reason == Denial.Reason.SHARE_DELETED && !isAny ? deleted(share) : unreadable(reason));
+                                isAny && why.equals(ToHistory.Unreadable.DELETED)
+                                        ? ToHistory.Unreadable.ELSEWHERE
+                                        : why);
                     }
                 }));
     }
@@ -92,17 +94,5 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
             exchange.askLeader(
                     group, request -> ToGroup.Given.of(reader.bookmarksIn(group), question.apply(request)), answer);
         }
-    }
-
-    static Problem unreadable(Denial.Reason reason) {
-        return new Problem(
-                Problem.Code.UNAVAILABLE,
-                reason == Denial.Reason.IN_DOUBT
-                        ? "a commit on those objects is in doubt, as one of its groups is down"
-                        : "a share has just been created, moved or deleted, and not all servers have heard");
-    }
-
-    private static Problem deleted(ShareEntry share) {
-        return new Problem(Problem.Code.NO_SUCH_SHARE, "share '" + share.name() + "' has been deleted");
     }
 }

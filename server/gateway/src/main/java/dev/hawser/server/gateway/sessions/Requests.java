@@ -5,6 +5,8 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
@@ -25,6 +27,7 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.history.FeedRequests;
 import dev.hawser.server.gateway.lane.Budget;
+import dev.hawser.server.gateway.lookup.Lookup;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +100,8 @@ final class Requests {
             locate(locate, bytes);
         } else if (message instanceof ToGateway.Fetch fetch) {
             fetch(fetch, bytes + (fetch.selection().limit() == 1 ? Found.MAX_BYTES : Extract.FULL_BYTES));
+        } else if (message instanceof ToGateway.Find find) {
+            find(find, bytes + Extract.FULL_BYTES);
         } else if (message instanceof ToGateway.Keep keep) {
             keep(keep, bytes);
         } else if (message instanceof ToGateway.FeedRequest request) {
@@ -331,6 +336,20 @@ final class Requests {
                 }
                 reply.accept(fetched);
             }));
+        }
+    }
+
+    private void find(ToGateway.Find find, int bytes) {
+        Problem problem = null;
+        if (find.value().length() == 0 && !caller.identity().isAdmin()) {
+            problem = new Problem(Code.FORBIDDEN, "a search for duplicates takes the admin right on every share");
+        } else if (find.value().length() > Fields.MAX_OBJECT_BYTES) {
+            problem = new Problem(Code.INVALID, "no object can have so large a value");
+        }
+        if (admit(find.request(), bytes, problem)) {
+            Answer<List<Hit>> reply =
+                    answer(find.request(), bytes, hits -> caller.send(new ToProcess.Hits(find.request(), hits)));
+            new Lookup(services.fetches(), caller, find.index(), find.value(), reply).start();
         }
     }
 

@@ -2,11 +2,11 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
@@ -52,7 +52,11 @@ final class Extractor {
 
     /** Takes the highest proposal that must be decided first. */
     private void answer(Mailbox lane, ToGroup.AskExtract ask, long awaited) {
-        Denial.Reason absence = absenceOf(ask);
+        state.whenCaughtUp(context.loop(), () -> answerNow(lane, ask, awaited));
+    }
+
+    private void answerNow(Mailbox lane, ToGroup.AskExtract ask, long awaited) {
+        Problem absence = absenceOf(ask);
         if (absence != null) {
             context.courier().send(lane, new ToHistory.Unreadable(ask.request(), absence));
             return;
@@ -84,11 +88,11 @@ final class Extractor {
                                 ask.request(), state.bookmark(context.group()), storeSet.getAsInt(), extract));
     }
 
-    private Denial.@Nullable Reason absenceOf(ToGroup.AskExtract ask) {
+    private @Nullable Problem absenceOf(ToGroup.AskExtract ask) {
         if (state.deleted().contains(ask.share())) {
-            return Denial.Reason.SHARE_DELETED;
+            return ToHistory.Unreadable.DELETED;
         }
-        return state.moves().serves(ask.share(), ask.moves()) ? null : Denial.Reason.MOVED;
+        return state.moves().serves(ask.share(), ask.moves()) ? null : ToHistory.Unreadable.ELSEWHERE;
     }
 
     private static boolean mayBeWrittenAfter(ShareObjects share, KeyRange range, long time) {

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
@@ -41,7 +40,7 @@ final class WaitingReads {
     /** Tries the read again when the writer has been decided. If that is parked, the lane is told so instead. */
     void untilDecided(Prepared writer, Mailbox lane, long request, Runnable retry) {
         if (writer.isParked()) {
-            context.courier().send(lane, new ToHistory.Unreadable(request, Denial.Reason.IN_DOUBT));
+            context.courier().send(lane, new ToHistory.Unreadable(request, ToHistory.Unreadable.IN_DOUBT));
         } else if (waiting.size() < MAX_WAITING) {
             waiting.add(new Read(writer, lane, request, retry));
         }

@@ -9,6 +9,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
@@ -273,6 +274,14 @@ public sealed interface Command {
         }
     }
 
+    /** Names the unique indexes by which later attempts are judged, unless a later list has been logged. */
+    record EnforceIndexes(Indexes indexes) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            indexes.write(out.writeByte(91));
+        }
+    }
+
     /** Adds a piece to a share that is moving to this group. With the last piece of a sealed pass, the share has arrived. */
     record TakePiece(SharePiece piece) implements Command {
         @Override
@@ -438,6 +447,7 @@ public sealed interface Command {
             case 71 -> new WideFence(in.readVarint(), in.readVarint());
             case 80 -> new NoteStoreSet(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
+            case 91 -> new EnforceIndexes(Indexes.read(in));
             case 90 -> new SetReadOnly(ReadOnly.read(in));
             case Committed.TAG ->
                 new Committed(

@@ -72,6 +72,8 @@ final class Commits {
             park(park.attempt());
         } else if (command instanceof Command.Reach reach) {
             view.last = Math.max(view.last, reach.time());
+        } else if (command instanceof Command.EnforceIndexes enforce) {
+            view.uniqueIndexes = view.uniqueIndexes.orLater(enforce.indexes());
         } else if (command instanceof Command.SetReadOnly set) {
             view.readOnly = view.readOnly.orLater(set.order());
         } else {

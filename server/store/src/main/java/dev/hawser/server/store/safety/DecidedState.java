@@ -91,6 +91,7 @@ final class DecidedState extends GroupView {
         appliedIndex = applied.index;
         applied.undecided.all().forEach(prepared -> undecided.add(prepared.copy()));
         readOnly = applied.readOnly;
+        uniqueIndexes = applied.uniqueIndexes;
         deleted = applied.deleted;
         last = applied.last;
         unknownThrough = last;

@@ -14,6 +14,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.FeedStep;
+import dev.hawser.server.store.log.Obstacle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,6 +51,7 @@ public final class Decider {
 
     private final GroupState applied;
     private final DecidedState decided;
+    private final UniqueValues unique;
 
     private final int term;
     private final long baseIndex;
@@ -70,6 +72,7 @@ public final class Decider {
         decided = new DecidedState(applied);
         applied.decided = decided;
         baseIndex = applied.index;
+        unique = new UniqueValues(applied, decided);
     }
 
     /**
@@ -96,6 +99,7 @@ public final class Decider {
                 "the batch at index %s is not the one proposed",
                 applied.index);
         decided.onApplied();
+        unique.onApplied(applied.batchNumber, batchCount);
         votes.effectByDeny.forEach(
                 (command, effect) -> votes.byCommand.set(command, result.votes().get(effect)));
         return votes.byCommand;
@@ -139,6 +143,7 @@ public final class Decider {
         /** Loads what deciding the plain attempts of the table will look at. */
         public void prefetch(PlainAttempts attempts) {
             decided.lookahead.prefetch(attempts);
+            unique.prefetch(attempts);
         }
 
         /** Commits a plain attempt on this group alone, and returns its time. If in any doubt, it does nothing and returns 0. */
@@ -147,7 +152,8 @@ public final class Decider {
                     || attempts.number(attempt) > Attempt.ADOPTED_BASE
                     || decided.readOnly.on()
                     || !decided.isNew(attempts, attempt)
-                    || !isClear(attempts, attempt)) {
+                    || !isClear(attempts, attempt)
+                    || (unique.isOn() && !unique.tryReserve(attempts, attempt, batchCount))) {
                 return 0;
             }
             long time = decided.last + 1;
@@ -226,8 +232,15 @@ public final class Decider {
             return cast(command, id, vote, isClear);
         }
 
-        private Vote cast(Command.Validate command, AttemptId id, Vote vote, boolean isClear) {
+        private @Nullable Vote cast(Command.Validate command, AttemptId id, Vote given, boolean isClear) {
             Attempt attempt = command.attempt();
+            Obstacle duplicate = given instanceof Vote.No || !unique.isOn()
+                    ? null
+                    : unique.reserve(attempt.parts(), given instanceof Vote.Yes ? id : null, batchCount);
+            if (duplicate != null && duplicate.passing() && command.mayWait()) {
+                return null;
+            }
+            Vote vote = duplicate == null ? given : new Vote.No(duplicate.denial());
             if (vote instanceof Vote.Committed committed) {
                 commit(command, committed.time(), isClear);
             } else if (vote instanceof Vote.Yes yes) {

@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.Eras;
 import dev.hawser.server.shares.IdRanges;
@@ -38,7 +39,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         RETIRED_GROUP,
         ARRIVING_GROUP,
         HISTORY,
-        RETURNED
+        RETURNED,
+        UNIQUE_INDEXES
     }
 
     private interface Chunks {
@@ -100,6 +102,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         state.ages.write(header);
         header.writeVarint(state.storeSetVersion).writeVarint(state.term).writeVarint(state.batchNumber);
         add(prefix(Kind.HEADER), List.of(header.toArray()).iterator());
+        add(
+                prefix(Kind.UNIQUE_INDEXES),
+                List.of(encode(state.uniqueIndexes::write)).iterator());
         add(prefix(Kind.READ_ONLY), List.of(encode(state.readOnly::write)).iterator());
         add(
                 prefix(Kind.HISTORY).writeBoolean(state.hasHistory),
@@ -161,6 +166,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 load(state.retiredGroups.whole.computeIfAbsent(in.readInt(), group -> new GroupState(0)), in);
             case ARRIVING_GROUP ->
                 load(state.retiredGroups.arriving.computeIfAbsent(in.readInt(), group -> new GroupState(0)), in);
+            case UNIQUE_INDEXES -> state.uniqueIndexes = Indexes.read(in);
             case READ_ONLY -> state.readOnly = ReadOnly.read(in);
             case HISTORY -> {
                 state.hasHistory = in.readBoolean();

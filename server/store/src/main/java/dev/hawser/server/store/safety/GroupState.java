@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.AttemptId;
@@ -25,11 +26,14 @@ import dev.hawser.server.shares.SharePrefetcher;
 import dev.hawser.server.store.history.Consumers;
 import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.history.ReplicaHistory;
+import dev.hawser.server.store.index.ValueIndex;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,9 @@ public final class GroupState extends GroupView {
     final Consumers consumers = new Consumers();
 
     boolean hasHistory;
+
+    /** No part of the state: what this replica has built of each index, by its serial number. */
+    private final Map<Long, ValueIndex> indexes = new TreeMap<>();
 
     /** No part of the state: room in which the applier builds a batch's feed, and each entry of it. */
     final ByteWriter feedRoom = new ByteWriter();
@@ -259,6 +266,21 @@ public final class GroupState extends GroupView {
 
     public PastForces pastForces() {
         return pastForces;
+    }
+
+    public Indexes uniqueIndexes() {
+        return uniqueIndexes;
+    }
+
+    public Map<Long, ValueIndex> indexes() {
+        return indexes;
+    }
+
+    /** Returns the highest id of a share that has been written here, or 0. */
+    public int highestShare() {
+        int[] highest = {0};
+        shares().forEach((id, share) -> highest[0] = id);
+        return highest[0];
     }
 
     public ReadOnly readOnly() {

@@ -4,6 +4,7 @@ import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.shares.IdRanges;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class GroupView permits GroupState, DecidedState {
     final Undecided undecided = new Undecided();
     ReadOnly readOnly = ReadOnly.NEVER;
+    Indexes uniqueIndexes = Indexes.NONE;
     IdRanges deleted = IdRanges.NONE;
     long last;
 

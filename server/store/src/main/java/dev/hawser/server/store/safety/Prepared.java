@@ -111,7 +111,7 @@ public final class Prepared {
         return writes && !parked;
     }
 
-    Attempt attempt() {
+    public Attempt attempt() {
         return attempt;
     }
 

@@ -1,0 +1,63 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.MappingException;
+import dev.hawser.Match;
+import dev.hawser.Ref;
+import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.mapping.StoredRef;
+import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Json;
+import dev.hawser.kernel.values.Values;
+import java.util.Objects;
+
+/** The one kind of {@link Match}. */
+public record StoredMatch(Hit hit) implements Match {
+    @Override
+    public String share() {
+        return hit.share();
+    }
+
+    @Override
+    public String map() {
+        return collection().name();
+    }
+
+    @Override
+    public String key() {
+        return collection().textOf(hit.key());
+    }
+
+    @Override
+    public <K> K key(Class<K> type) {
+        if (KeyClass.of(type).stored() != collection().kind().keyType()) {
+            throw new MappingException("The key of " + this + " is no " + type.getSimpleName() + ".");
+        }
+        return KeyClass.of(type).in(collection(), hit.key());
+    }
+
+    @Override
+    public <V> V value(Class<V> type) {
+        return ObjectMapper.of(type).decode(share(), hit.key(), Values.copy(hit.object()));
+    }
+
+    @Override
+    public String json() {
+        return Json.ofObject(Values.copy(hit.object()));
+    }
+
+    @Override
+    public <V> Ref<V> ref(Class<V> type) {
+        return new StoredRef<>(new ShareIdentity(share(), hit.generation()), hit.key(), type);
+    }
+
+    @Override
+    public String toString() {
+        return share() + ":" + CollectionKey.describe(hit.key());
+    }
+
+    private CollectionKey collection() {
+        return Objects.requireNonNull(CollectionKey.owning(hit.key()));
+    }
+}

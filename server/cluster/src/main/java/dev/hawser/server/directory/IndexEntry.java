@@ -1,0 +1,42 @@
+package dev.hawser.server.directory;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * An index on one field of one map, in all shares whose names match a pattern.
+ *
+ * @param serial tells it from all others that have had its name
+ * @param home for a unique index, the group that has all its shares, whose leader alone can judge a value. Otherwise 0
+ */
+public record IndexEntry(String name, long serial, String pattern, String map, String field, int home) {
+    public boolean isUnique() {
+        return home != 0;
+    }
+
+    public boolean covers(String share) {
+        return NamePatterns.matches(pattern, share);
+    }
+
+    /** Returns its shares, by name. */
+    public List<ShareEntry> sharesAmong(Shares shares) {
+        return shares.withPrefix(pattern.split("\\*", -1)[0]).stream()
+                .filter(share -> covers(share.name()))
+                .toList();
+    }
+
+    void write(ByteWriter out) {
+        out.writeString(name)
+                .writeVarint(serial)
+                .writeString(pattern)
+                .writeString(map)
+                .writeString(field)
+                .writeVarint(home);
+    }
+
+    static IndexEntry read(ByteReader in) {
+        return new IndexEntry(
+                in.readString(), in.readVarint(), in.readString(), in.readString(), in.readString(), in.readInt());
+    }
+}

@@ -1,0 +1,142 @@
+package dev.hawser.server.gateway.lookup;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.IndexEntry;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.StoreSet;
+import dev.hawser.server.gateway.history.Exchange;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * One question to an index. Each group that has some of its shares says between which times its answer holds, and all are asked again until
+ * their answers have a time in common. A group answers only for shares that it serves, so none that moves is missed or counted twice.
+ */
+public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice value, Answer<List<Hit>> answer) {
+    private static final int MAX_ROUNDS = 16;
+    private static final int MAX_QUOTED_CHARS = 100;
+    private static final Problem TOO_BUSY = new Problem(
+            Problem.Code.UNAVAILABLE,
+            "the objects with that value change too often, in several groups, to be read at one moment");
+
+    public void start() {
+        start(false);
+    }
+
+    private void start(boolean afresh) {
+        fetches.catalog().read(afresh, fetches.routes().loop(), answer.after(directory -> {
+            IndexEntry index = directory.indexes().named(name);
+            if (fetches.catalog().awaitsRestore()) {
+                answer.fail(new Problem(
+                        Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished"));
+            } else if (index != null) {
+                plan(directory, index);
+            } else if (afresh) {
+                String quoted = name.substring(0, Math.min(name.length(), MAX_QUOTED_CHARS));
+                answer.fail(new Problem(
+                        Problem.Code.INVALID, "there is no index '" + quoted + "'; see 'hawser index list'"));
+            } else {
+                start(true);
+            }
+        }));
+    }
+
+    private void plan(Directory directory, IndexEntry index) {
+        Map<Integer, List<Integer>> sharesByGroup = new TreeMap<>();
+        for (ShareEntry share : index.sharesAmong(directory.shares())) {
+            Problem problem = reader.problemWith(share);
+            if (problem == null) {
+                sharesByGroup
+                        .computeIfAbsent(share.group(), unused -> new ArrayList<>())
+                        .add(share.id());
+            } else if (problem.code() != Problem.Code.FORBIDDEN) {
+                answer.fail(problem);
+                return;
+            }
+        }
+        if (sharesByGroup.isEmpty()) {
+            // That group may know of a first share already.
+            sharesByGroup.put(Math.max(1, index.home()), List.of());
+        }
+        ask(directory, index, sharesByGroup, 0, 1);
+    }
+
+    private void ask(
+            Directory directory, IndexEntry index, Map<Integer, List<Integer>> sharesByGroup, long time, int round) {
+        Exchange.<ToHistory.Holders>askEach(
+                List.copyOf(sharesByGroup.keySet()),
+                (group, result) -> fetches.askLeader(
+                        group,
+                        reader,
+                        request -> new ToGroup.AskHolders(
+                                fetches.routes().lane(),
+                                request,
+                                index.serial(),
+                                value,
+                                Objects.requireNonNull(sharesByGroup.get(group)),
+                                directory.shares().highestId(),
+                                time),
+                        result.after(reply -> take(reply, result))),
+                answer.after(replies -> {
+                    long since = replies.stream()
+                            .mapToLong(ToHistory.Holders::since)
+                            .max()
+                            .orElseThrow();
+                    if (replies.stream().allMatch(reply -> reply.through() >= since)) {
+                        finish(directory, index, replies, since);
+                    } else if (round < MAX_ROUNDS) {
+                        ask(
+                                directory,
+                                index,
+                                sharesByGroup,
+                                Math.max(since, fetches.routes().clock().now()),
+                                round + 1);
+                    } else {
+                        answer.fail(TOO_BUSY);
+                    }
+                }));
+    }
+
+    private void take(ToHistory reply, Answer<ToHistory.Holders> result) {
+        if (reply instanceof ToHistory.Holders holders) {
+            reader.onRead(holders.bookmark());
+            result.accept(holders);
+        } else {
+            result.fail(((ToHistory.Unreadable) reply).problem());
+        }
+    }
+
+    private void finish(Directory directory, IndexEntry index, List<ToHistory.Holders> replies, long time) {
+        List<Hit> hits = replies.stream()
+                .flatMap(reply -> reply.hits().stream())
+                .sorted(Comparator.comparing(Hit::share).thenComparing(Hit::key))
+                .toList();
+        int storeSet =
+                replies.stream().mapToInt(ToHistory.Holders::storeSet).max().orElseThrow();
+        StoreSet known = directory.layout().storeSet();
+        if (index.isUnique()
+                || (directory.layout().groupCount() == 1 && !known.needsRounds() && storeSet <= known.version())) {
+            fetches.order(time, storeSet, hits, answer);
+            return;
+        }
+        // An object may have gone to a new share, in a group that has not been asked.
+        fetches.catalog().read(true, fetches.routes().loop(), answer.after(latest -> {
+            if (index.sharesAmong(latest.shares()).stream()
+                    .allMatch(share -> share.id() <= directory.shares().highestId())) {
+                fetches.order(time, storeSet, hits, answer);
+            } else {
+                answer.fail(ToHistory.Unreadable.ELSEWHERE);
+            }
+        }));
+    }
+}

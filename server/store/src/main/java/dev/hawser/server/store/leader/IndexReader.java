@@ -1,0 +1,212 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Indexes;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.shares.ShareObjects;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.index.Holders;
+import dev.hawser.server.store.index.ValueIndex;
+import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Prepared;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers lookups in the group's indexes, as the {@link Extractor} answers reads, and has the log enforce the unique ones. */
+final class IndexReader {
+    private static final int MAX_HITS = 25_000;
+    private static final int MAX_BYTES = 8 << 20;
+    private static final int SHOWN_DUPLICATES = 10;
+    private static final Problem TOO_MANY = new Problem(
+            Problem.Code.INVALID,
+            "over 25,000 objects, or 8 MiB, have that value; index a field that tells them apart, or scan the shares");
+    private static final Problem BUILDING =
+            new Problem(Problem.Code.UNAVAILABLE, "the index is being built, which waits while the cluster is full");
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final Batcher batcher;
+    private final WaitingReads waiting;
+    private final IntSupplier storeSet;
+
+    IndexReader(GroupContext context, GroupState state, Batcher batcher, WaitingReads waiting, IntSupplier storeSet) {
+        this.context = context;
+        this.state = state;
+        this.batcher = batcher;
+        this.waiting = waiting;
+        this.storeSet = storeSet;
+    }
+
+    /** Writers wait for an index that is enforced, so one is logged only once it has been built. */
+    void enforce(Indexes ordered) {
+        Indexes logged = state.uniqueIndexes();
+        if (ordered.orderedAt() <= logged.orderedAt() || batcher.isFull()) {
+            return;
+        }
+        Indexes wanted = ordered.enforcedBy(context.group());
+        if (!wanted.all().equals(logged.all())
+                && wanted.all().stream()
+                        .allMatch(entry -> logged.all().contains(entry) || whole(entry.serial()) != null)) {
+            batcher.log(new Command.EnforceIndexes(wanted), Batcher.Haste.NEXT, Batcher.Callback.NONE);
+        }
+    }
+
+    void onAsk(int server, ToGroup.AskHolders ask) {
+        Mailbox lane = ToHistory.ofLane(server, ask.lane());
+        ValueIndex index = whole(ask.index());
+        // All attempts that were decided before a unique index was enforced come before the batch that this waits for.
+        if (index == null
+                || (index.entry().isUnique() && !state.uniqueIndexes().all().contains(index.entry()))) {
+            context.courier().send(lane, new ToHistory.Unreadable(ask.request(), BUILDING));
+        } else {
+            waiting.afterBatch(ask.time(), () -> answer(lane, ask, state.highestTime()));
+        }
+    }
+
+    private @Nullable ValueIndex whole(long serial) {
+        ValueIndex index = state.indexes().get(serial);
+        return index != null && index.isWhole() ? index : null;
+    }
+
+    private void answer(Mailbox lane, ToGroup.AskHolders ask, long awaited) {
+        ValueIndex index = whole(ask.index());
+        Problem problem = index == null ? BUILDING : new Search(lane, ask, index, awaited).run();
+        if (problem != null) {
+            context.courier().send(lane, new ToHistory.Unreadable(ask.request(), problem));
+        }
+    }
+
+    private final class Search {
+        private final Mailbox lane;
+        private final ToGroup.AskHolders ask;
+        private final ValueIndex index;
+
+        /** The highest proposal that must be decided first. */
+        private final long awaited;
+
+        private final IntMap<ShareEntry> shares = new IntMap<>();
+
+        Search(Mailbox lane, ToGroup.AskHolders ask, ValueIndex index, long awaited) {
+            this.lane = lane;
+            this.ask = ask;
+            this.index = index;
+            this.awaited = awaited;
+        }
+
+        /** Answers now or later, or returns why it cannot. */
+        @Nullable
+        Problem run() {
+            for (int id : ask.shares()) {
+                ShareEntry share = index.followed(id, state.moves().placeOf(id).move());
+                if (share == null || state.deleted().contains(id)) {
+                    return ToHistory.Unreadable.ELSEWHERE;
+                }
+                shares.put(id, share);
+            }
+            if (index.hasShareAbove(ask.highestShare())) {
+                return ToHistory.Unreadable.ELSEWHERE;
+            }
+            Slice value = isForDuplicates() ? duplicatedValue() : ask.value();
+            long hash = index.hashOf(value);
+            List<Integer> holders = new ArrayList<>();
+            int most = isForDuplicates() ? SHOWN_DUPLICATES : MAX_HITS + 1;
+            for (int holder = index.first(hash);
+                    holder != Holders.NONE && holders.size() < most;
+                    holder = index.holders().next(holder)) {
+                holders.add(holder);
+            }
+            return holders.size() > MAX_HITS ? TOO_MANY : read(holders, value, index.lastRemovalOf(hash));
+        }
+
+        private @Nullable Problem read(List<Integer> holders, Slice value, long lastRemoval) {
+            List<Hit> hits = new ArrayList<>();
+            long since = lastRemoval;
+            long bytes = 0;
+            for (int holder : holders) {
+                ShareEntry share = shares.get(index.holders().share(holder));
+                if (share == null) {
+                    continue;
+                }
+                Key key = index.holders().key(holder);
+                ShareObjects objects = state.shareFor(share.id(), key);
+                byte[] object = objects.objectAt(key);
+                since = Math.max(since, objects.lastWriteOf(key));
+                if (object != null && index.has(object, value)) {
+                    hits.add(new Hit(share.name(), share.generation(), key, Slice.of(object)));
+                    bytes += share.name().length() + key.length() + object.length;
+                }
+                if (bytes > MAX_BYTES && !isForDuplicates()) {
+                    return TOO_MANY;
+                }
+            }
+            sendOrWait(hits, since, value);
+            return null;
+        }
+
+        private void sendOrWait(List<Hit> hits, long since, Slice value) {
+            long through = state.last();
+            for (Prepared writer : state.undecided().all()) {
+                if (!mayChangeAnswer(writer, value)) {
+                    continue;
+                }
+                long below = writer.earliestTime() - 1;
+                if (writer.proposal() <= awaited || below < Math.max(since, ask.time())) {
+                    waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                    return;
+                }
+                through = Math.min(through, below);
+            }
+            context.courier()
+                    .send(
+                            lane,
+                            new ToHistory.Holders(
+                                    ask.request(),
+                                    state.bookmark(context.group()),
+                                    storeSet.getAsInt(),
+                                    since,
+                                    through,
+                                    hits));
+        }
+
+        private boolean mayChangeAnswer(Prepared writer, Slice value) {
+            for (Part part : writer.attempt().parts()) {
+                for (Write write : shares.get(part.share()) == null ? List.<Write>of() : part.writes()) {
+                    Key key = write.key();
+                    if (index.covers(key.bytes(), 0, key.length())
+                            && (isForDuplicates()
+                                    || index.has(write.carriedFields(), value)
+                                    || index.has(
+                                            state.shareFor(part.share(), key).objectAt(key), value))) {
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+
+        private boolean isForDuplicates() {
+            return ask.value().length() == 0;
+        }
+
+        private Slice duplicatedValue() {
+            int holder = index.someDuplicate();
+            byte[] object = holder == Holders.NONE
+                    ? null
+                    : state.share(index.holders().share(holder))
+                            .objectAt(index.holders().key(holder));
+            return object == null ? ask.value() : index.valueOf(object);
+        }
+    }
+}
