@@ -93,6 +93,20 @@ test('what only the leader has seen yet is judged as the shape reads it', async 
   await expect(raiseAfter('five')).rejects.toThrow("The shape has number for 'fee', but the stored value has string.");
 });
 
+test('what a body throws rests on its own update of an object that it fetched later', async () => {
+  const { hawser, share } = await start('fetched');
+  await hawser.transact((tx) => share.map('bills').put(tx, 'a', { fee: new Decimal('5.00') }));
+  const other = await cluster.connect();
+  const bills = (await other.remote('fetched')).map<{ fee: number }>('bills').withShape({ fee: 'number' });
+
+  const call = other.transact((tx) => {
+    bills.update(tx, 'a', { add: { fee: 3 } });
+    throw new Error(`fee ${bills.require(tx, 'a').fee}`);
+  });
+
+  await expect(call).rejects.toThrow('fee 8');
+});
+
 test('mistakes and excesses are refused clearly', async () => {
   const { hawser, cranes } = await start('mistakes');
   const run = (update: Update<Crane>, key = 'QC1') => hawser.tryTransact((tx) => cranes.update(tx, key, update));

@@ -46,6 +46,14 @@ export class RemoteWriter extends ShareWriter {
     throw new Error('This run has ended, to fetch what it reads. A body must not catch this.');
   }
 
+  /**
+   * Tells whether it has fetched an object only after leaving an update of it to the leader. If the leader would refuse that object's stored
+   * form, the body has seen it without the update. No leader notices that in a run that throws or waits.
+   */
+  get mayHaveMissedOwnUpdate(): boolean {
+    return this.toPart().writes.some(({ kind, key }) => kind === 'compute' && this.hasRead(key));
+  }
+
   override dependOn(span: Span): void {
     this.load(allOf(span));
     super.dependOn(span);

@@ -243,6 +243,16 @@ public final class ShareWriter implements ShareReader {
                 : earlier.get(earlier.size() - 1) instanceof Write.Compute && !hasRead(key);
     }
 
+    /**
+     * Tells whether it has fetched an object only after leaving an update of it to the leader. If the leader would refuse that object's stored
+     * form, the body has seen it without the update. No leader notices that in a run that throws or waits.
+     */
+    public boolean mayHaveMissedOwnUpdate() {
+        return remote != null
+                && !otherForms.equals(OtherForms.READ_INSTEAD)
+                && writes.stream().anyMatch(write -> write instanceof Write.Compute && hasRead(write.key()));
+    }
+
     /** Returns the object that the leader most likely has, without counting it as read. */
     public byte @Nullable [] likelyAtLeader(Key key) {
         byte[] denied = otherForms.at(base.name(), key);

@@ -40,6 +40,8 @@ class ComputedUpdatesTest extends TwoProcesses {
         }
     }
 
+    record Widened(String name, BigDecimal total) {}
+
     record Worded(String name, String total) {}
 
     private SharedMap<String, Berthing> calls;
@@ -111,6 +113,20 @@ class ComputedUpdatesTest extends TwoProcesses {
         assertThat(update(Update.add("total", 3).returning("total")).getLong("total"))
                 .isEqualTo(3);
         assertFails(Update.add("total", Long.MAX_VALUE), ArithmeticException.class, "overflows");
+    }
+
+    @Test
+    void whatABodyThrowsRestsOnItsOwnUpdateOfAnObjectThatItFetchedLater() throws Exception {
+        us.run(tx -> yard.map("calls", Widened.class).put(tx, "a", new Widened("Ada", new BigDecimal("5.00"))));
+        yard.close();
+        calls = us.remote(yard.name()).map("calls", Berthing.class);
+
+        assertThatThrownBy(() -> us.run(tx -> {
+                    calls.update(tx, "a", Update.add("total", 3));
+                    throw new IllegalStateException(
+                            "total " + calls.require(tx, "a").total());
+                }))
+                .hasMessage("total 8");
     }
 
     @Test

@@ -1,0 +1,8 @@
+# Tests changed for computed updates
+
+| Test | Change |
+|---|---|
+| `WireVectorsTest`, `wire-vectors.test.ts`, and TypeScript's scripted gateways | `Committed` and `Resolved` end with their returned values |
+| `guide.test.tsx` | It expects one more sample, which it also runs |
+| The simulation's `MapSubject` | A quarter of the operations that it draws are now computed updates. The others keep their proportions |
+| `BenchCommandTest`, `SightingsTest` | They pass `Storm` its new argument, and the first also runs `storm --computed` |
