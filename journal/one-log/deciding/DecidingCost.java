@@ -56,7 +56,7 @@ public class DecidingCost {
         load(decider);
         ExecutorService helper = Executors.newSingleThreadExecutor(task -> new Thread(task, "helper"));
         if (!"false".equals(System.getProperty("helper"))) {
-            GroupState.class.getMethod("shareWorkWith", Executor.class, int.class).invoke(STATE, (Executor) task -> helper.execute(() -> helping.run(task)), 2048);
+            STATE.shareWorkWith(List.<Executor>of(task -> helper.execute(() -> helping.run(task))), 2048);
         }
         var table = new PlainAttempts(1);
         Deque<byte[]> proposed = new ArrayDeque<>();

@@ -21,6 +21,8 @@ import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.history.HistoryService;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +43,15 @@ record GroupServices(
 
     @Override
     public GroupService create(GroupEntry group, Loop loop) {
+        List<Loop> ownFirst = new ArrayList<>(helpers);
+        Collections.rotate(ownFirst, -group.number());
         return group.number() == Directory.GROUP
                 ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths))
                 : new OfStore(new StoreGroup(
                         group.number(),
                         group.bornAfter(),
                         loop,
-                        helpers.get(group.number() % helpers.size()),
+                        ownFirst,
                         clock,
                         paths,
                         roster,

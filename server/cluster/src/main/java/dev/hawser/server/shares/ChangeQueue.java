@@ -1,10 +1,13 @@
 package dev.hawser.server.shares;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.Workpiece;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,17 @@ public final class ChangeQueue {
         shares[count] = share;
         times[count++] = time;
         return change.end();
+    }
+
+    /** Takes the changes that some entries make to the chosen shares. Each entry follows its share's number. */
+    public void addEntries(ByteReader in, IntPredicate isChosen) {
+        while (in.hasMore()) {
+            int share = in.readInt();
+            long time = LogEntry.readTime(in);
+            for (int next = in.skipBytes(); next < in.position() && isChosen.test(share); ) {
+                next = add(share, time, in.array(), next, in.position());
+            }
+        }
     }
 
     /** Makes the changes that are still waiting. */

@@ -48,7 +48,7 @@ public final class StoreGroup {
     private final long bornAfter;
     private final FeedTail tail;
     private final ReplicaHistory history;
-    private final Executor helper;
+    private final List<? extends Executor> helpers;
     private GroupState state;
     private Indexer indexer;
     private @Nullable Replica replica;
@@ -73,12 +73,12 @@ public final class StoreGroup {
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
 
-    /** Makes a replica of a group that judges only ids born after the given time by itself. The helper is a second thread for its objects. */
+    /** Makes a replica of a group that judges only ids born after the given time by itself. The first helper is a second thread for its objects, and all help to replay its log. */
     public StoreGroup(
             int group,
             long bornAfter,
             Loop loop,
-            Executor helper,
+            List<? extends Executor> helpers,
             ClusterClock clock,
             Paths paths,
             Roster roster,
@@ -88,7 +88,7 @@ public final class StoreGroup {
             Meters meters,
             ReplicaHistory history) {
         this.history = history;
-        this.helper = helper;
+        this.helpers = helpers;
         this.bornAfter = bornAfter;
         context = new GroupContext(
                 group,
@@ -105,7 +105,7 @@ public final class StoreGroup {
         state = new GroupState(bornAfter);
         indexer = new Indexer(context, state);
         state.recordIn(history);
-        state.shareWorkWith(helper, context.settings().handOverBytes());
+        state.shareWorkWith(helpers, context.settings().handOverBytes());
     }
 
     public StateMachine machine() {
@@ -354,7 +354,7 @@ public final class StoreGroup {
                     indexer = new Indexer(context, state);
                     stopFollowing();
                     state.recordIn(history);
-                    state.shareWorkWith(helper, context.settings().handOverBytes());
+                    state.shareWorkWith(helpers, context.settings().handOverBytes());
                     noteRetiredGroups();
                     tail.clear();
                     countData();

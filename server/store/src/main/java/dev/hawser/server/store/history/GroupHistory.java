@@ -25,6 +25,8 @@ final class GroupHistory {
     /** The blocks after one sequence number, through another. */
     record Hole(long after, long through) {}
 
+    private record Stretch(long after, long through) {}
+
     /** Says that some blocks could not be written or synced, and are now missing. */
     static final class UnsavedException extends IOException {
         private static final long serialVersionUID = 1;
@@ -53,6 +55,9 @@ final class GroupHistory {
 
     private long appliedThrough;
 
+    /** The blocks that it has had without a break since it was loaded. */
+    private volatile Stretch loaded = new Stretch(0, 0);
+
     /** For a retired group, this stands for all time after its last batch. */
     private @Nullable Summary afterEnd;
 
@@ -80,8 +85,17 @@ final class GroupHistory {
         boolean fits = after >= writtenThrough();
         if (fits) {
             segments.put(after, segment);
+            loaded = new Stretch(
+                    after == loaded.through ? loaded.after : after,
+                    segment.summary().through());
         }
         return fits;
+    }
+
+    /** Returns true only if an earlier run has left it these blocks, and some on both sides of them. Any thread may ask. */
+    boolean surrounds(long after, long through) {
+        Stretch had = loaded;
+        return had.after < after && through < had.through;
     }
 
     Collection<Segment> segments() {
@@ -250,7 +264,8 @@ final class GroupHistory {
     void dropOldest() throws IOException {
         Segment oldest = Objects.requireNonNull(oldest());
         oldest.delete();
-        segments.pollFirstEntry();
+        long dropped = segments.pollFirstEntry().getValue().summary().through();
+        loaded = new Stretch(Math.max(loaded.after, dropped), loaded.through);
         trimmedThrough = oldest.summary().through();
     }
 
@@ -262,6 +277,7 @@ final class GroupHistory {
     void salvage(Segment damaged) throws IOException {
         long after = damaged.summary().after();
         if (segments.remove(after, damaged)) {
+            loaded = new Stretch(0, 0);
             Segment rest = damaged.salvage();
             if (rest != null
                     && rest.summary().after() == after

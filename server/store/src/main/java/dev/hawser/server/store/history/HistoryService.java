@@ -76,6 +76,7 @@ public final class HistoryService {
 
     private final Map<Integer, GroupHistory> groups = new TreeMap<>();
 
+    private final Map<Integer, GroupHistory> loadedGroups;
     private final List<Waiting> waiting = new ArrayList<>();
     private final Retention retention;
     private final Backfill backfill;
@@ -137,6 +138,7 @@ public final class HistoryService {
                 attempt(() -> disk.delete(name));
             }
         }
+        loadedGroups = new TreeMap<>(groups);
     }
 
     /** After a failed write or sync, only the log has what was dropped. So the server must stop, and replay that at its next start. */
@@ -178,6 +180,12 @@ public final class HistoryService {
                 var hasRecorded = new AtomicBoolean();
                 unexamined.put(group, hasRecorded);
                 return new Recorder(group, new Recorder.Sink() {
+                    @Override
+                    public boolean has(long after, long through) {
+                        GroupHistory loaded = loadedGroups.get(group);
+                        return loaded != null && hasRecorded.get() && loaded.surrounds(after, through);
+                    }
+
                     @Override
                     public void add(Block block) {
                         intake.add(block);

@@ -33,6 +33,11 @@ public final class Recorder implements ChangeQueue.Observer {
 
     /** Takes each block as soon as it is cut, since one batch can have more of them than the heap could hold. */
     interface Sink {
+        /** Returns true only if it has no use for the blocks between two sequence numbers. Any thread may ask. */
+        default boolean has(long after, long through) {
+            return false;
+        }
+
         void add(Block block);
 
         void endBatch();
@@ -74,6 +79,11 @@ public final class Recorder implements ChangeQueue.Observer {
     /** It notes nothing until this has been called, which must be before any commit of a batch. */
     public void beginHistory() {
         sink = destination;
+    }
+
+    /** Tells whether an earlier run has recorded a batch, which need then not be shown to it. Any thread may ask. */
+    public boolean hasRecorded(long previousIndex, long batchIndex) {
+        return destination != null && destination.has(lastSequenceOf(previousIndex), lastSequenceOf(batchIndex));
     }
 
     /** Takes the index of the batch before, and the group's last time after that one. */

@@ -36,6 +36,9 @@ public final class Rehearsal {
     private static final long MAX_BATCH_BYTES = 4 << 20;
     private static final int BYTES_PER_CHANGE = 64;
 
+    /** An estimate allows each object some growth, which alone would take a commit of the most items to the limit. */
+    private static final long MAX_ESTIMATED_BYTES = 2 * MAX_ATTEMPT_BYTES;
+
     /** This many patches are not worth trying first, however large their objects. */
     private static final int FEW_PATCHES = 64;
 
@@ -99,7 +102,7 @@ public final class Rehearsal {
                 : null;
     }
 
-    /** Counts the most that the attempt's patches could cost, if that is surely within all limits, and tells whether it is. */
+    /** Counts the most that the attempt's patches could cost, if that is moderate and no object can grow too large, and tells whether it is. */
     private boolean tryEstimate(Attempt attempt) {
         long bytes = 0;
         for (Part part : attempt.parts()) {
@@ -111,7 +114,7 @@ public final class Rehearsal {
                 writtenBytes[slot] += Growth.bytesOf(write);
                 long patchedBytes = write.isPatch() ? largestBytes + writtenBytes[slot] : 0;
                 bytes += patchedBytes / COPIED_BYTES_PER_BYTE;
-                if (write.changesAnOrder() || patchedBytes > Fields.MAX_OBJECT_BYTES || bytes > MAX_ATTEMPT_BYTES) {
+                if (write.changesAnOrder() || patchedBytes > Fields.MAX_OBJECT_BYTES || bytes > MAX_ESTIMATED_BYTES) {
                     return false;
                 }
             }

@@ -150,7 +150,7 @@ public final class Applier {
             state.beginEra(era.id());
         } else if (command instanceof Command.BeginHistory) {
             state.hasHistory = true;
-            state.recorder().beginHistory();
+            state.objects.beginHistory();
         } else if (command instanceof Command.NoteName note) {
             state.recorder().noteName(note.share(), note.name());
         } else if (command instanceof Command.ChangeConsumer change) {

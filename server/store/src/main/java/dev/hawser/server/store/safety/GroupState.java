@@ -122,13 +122,13 @@ public final class GroupState extends GroupView {
     void recordWith(Recorder next) {
         objects.recordWith(next);
         if (hasHistory) {
-            recorder().beginHistory();
+            objects.beginHistory();
         }
     }
 
-    /** Lets a helper change the objects and record the history, whenever that is work on more than so many bytes of commits. */
-    public void shareWorkWith(Executor helper, int leastBytes) {
-        objects.shareWorkWith(helper, leastBytes);
+    /** Lets other threads change the objects and record the history, whenever that is work on more than so many bytes of commits. */
+    public void shareWorkWith(List<? extends Executor> helpers, int leastBytes) {
+        objects.shareWorkWith(helpers, leastBytes);
     }
 
     /** Returns once the history has been given all that has been applied. */

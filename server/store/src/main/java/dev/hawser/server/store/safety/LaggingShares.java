@@ -3,14 +3,15 @@ package dev.hawser.server.store.safety;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.IntMap;
-import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.log.Command;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's shares, and the recorder of their history. Changing objects is mostly waiting for memory, and neither a vote nor the feed needs
@@ -23,12 +24,19 @@ final class LaggingShares {
     /** So many bytes of commits take a few milliseconds, which is then the longest wait for catching up. */
     private static final int MAX_LAG_BYTES = 512 << 10;
 
+    private static final int MAX_REPLAY_LAG_BYTES = 4 << 20;
+
     /** Only the group's thread changes this map, and only when it has caught up. */
     private final IntMap<ShareObjects> byId = new IntMap<>();
 
     private final ShareObjects neverWritten = new ShareObjects();
     private final ChangeQueue changes = new ChangeQueue(id -> Objects.requireNonNull(byId.get(id)));
+    private List<? extends Executor> helpers = List.<Executor>of(Runnable::run);
     private SharedTasks tasks = new SharedTasks(Runnable::run);
+
+    /** It stands in for the tasks and the recorder, as long as the history has the batches already. */
+    private @Nullable ParallelReplay replay;
+
     private int handOverBytes;
     private Recorder recorder = new Recorder();
     private long forgottenThrough;
@@ -38,10 +46,11 @@ final class LaggingShares {
 
     private volatile long index;
 
-    /** From now on the helper gets all work on more than so many bytes of commits. */
-    void shareWorkWith(Executor helper, int leastBytes) {
+    /** From now on the first helper gets all work on more than so many bytes of commits. The others help only with a replay. */
+    void shareWorkWith(List<? extends Executor> given, int leastBytes) {
         catchUp();
-        tasks = new SharedTasks(helper);
+        helpers = given;
+        tasks = new SharedTasks(helpers.get(0));
         handOverBytes = leastBytes;
     }
 
@@ -53,6 +62,9 @@ final class LaggingShares {
 
     void catchUp() {
         tasks.reduceTo(0);
+        if (replay != null) {
+            replay.reduceTo(0);
+        }
     }
 
     IntMap<ShareObjects> current() {
@@ -62,7 +74,12 @@ final class LaggingShares {
 
     Recorder recorder() {
         catchUp();
-        return recorder;
+        return replay == null ? recorder : new Recorder();
+    }
+
+    void beginHistory() {
+        catchUp();
+        recorder.beginHistory();
     }
 
     /** Returns a share that another thread may be changing. See {@link ShareObjects} for what can be asked of it. */
@@ -95,6 +112,7 @@ final class LaggingShares {
     /** Runs the task when the shares have all that has been applied so far, and nothing more. */
     void then(Runnable task) {
         if (tasks.weight() == 0) {
+            catchUp();
             task.run();
         } else {
             tasks.add(1, task);
@@ -112,41 +130,51 @@ final class LaggingShares {
     }
 
     void beginBatch(long previousIndex, long lastBefore, long batchIndex, long timeOfDayMicros) {
+        if (recorder.hasRecorded(previousIndex, batchIndex) == (replay == null)) {
+            catchUp();
+            replay = replay == null ? new ParallelReplay(byId, helpers) : null;
+        }
+        if (replay != null) {
+            return;
+        }
         graceBytes = tasks.weight() < MAX_LAG_BYTES / 2 ? 0 : graceBytes;
         then(() -> recorder.beginBatch(previousIndex, lastBefore, batchIndex, timeOfDayMicros));
     }
 
     /** Takes encoded {@link Command.Committed}s, all of whose shares have been created. */
     void commit(Slice commits) {
+        if (replay != null) {
+            replay.commit(commits);
+            return;
+        }
         // The grace shrinks more slowly than the log grows, so the helper has to gain on that only gradually.
         graceBytes = Math.max(
                 graceBytes - commits.length() / 2,
                 commits.length() > MAX_LAG_BYTES / 2 ? commits.length() / 4 * 5L : 0);
         tasks.add(commits.length(), () -> {
             for (ByteReader in = commits.reader(); in.hasMore(); ) {
-                queueChanges((Command.Committed) Command.read(in));
+                var commit = (Command.Committed) Command.read(in);
+                recorder.expectCommit(commit);
+                changes.addEntries(commit.entries().reader(), share -> true);
             }
             changes.flush();
         });
     }
 
-    private void queueChanges(Command.Committed commit) {
-        recorder.expectCommit(commit);
-        for (ByteReader in = commit.entries().reader(); in.hasMore(); ) {
-            int share = in.readInt();
-            LogEntry.readTime(in);
-            for (int next = in.skipBytes(); next < in.position(); ) {
-                next = changes.add(share, commit.time(), in.array(), next, in.position());
-            }
-        }
-    }
-
     void forgetDeletesThrough(long time) {
         forgottenThrough = Math.max(forgottenThrough, time);
+        if (replay != null) {
+            replay.forgetDeletesThrough(time);
+            return;
+        }
         tasks.add(handOverBytes + 1L, () -> byId.values().forEach(share -> share.forgetDeletesThrough(time)));
     }
 
     void endBatch(long batchIndex, long settled, int expectedGroups) {
+        if (replay != null) {
+            replay.reduceTo(MAX_REPLAY_LAG_BYTES);
+            return;
+        }
         then(() -> {
             recorder.endBatch(settled, expectedGroups);
             index = batchIndex;

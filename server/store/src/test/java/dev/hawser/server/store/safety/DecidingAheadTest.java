@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ class DecidingAheadTest {
             this.isMostlyPlain = isMostlyPlain;
             this.seed = seed;
             random = new SplittableRandom(seed);
-            state.shareWorkWith(helper::add, 0);
+            state.shareWorkWith(List.<Executor>of(helper::add), 0);
             lag = new SplittableRandom(-seed);
         }
 

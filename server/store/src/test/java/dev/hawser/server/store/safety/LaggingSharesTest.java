@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
@@ -48,7 +49,7 @@ class LaggingSharesTest {
     void aRealThreadMayChangeTheObjectsAtAnyMoment(boolean keysHashAlike) {
         ExecutorService helper = Executors.newSingleThreadExecutor();
         try {
-            state.shareWorkWith(helper, 0);
+            state.shareWorkWith(List.of(helper), 0);
             play(keysHashAlike);
         } finally {
             helper.shutdown();
@@ -58,13 +59,13 @@ class LaggingSharesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHelperThatNeverRunsHoldsNothingUp(boolean keysHashAlike) {
-        state.shareWorkWith(task -> {}, 0);
+        state.shareWorkWith(List.<Executor>of(task -> {}), 0);
         play(keysHashAlike);
     }
 
     @Test
     void patchesThatTheSharesStillLackCountTowardsTheLimitOnAnObject() {
-        state.shareWorkWith(task -> {}, 0);
+        state.shareWorkWith(List.<Executor>of(task -> {}), 0);
         Key key = Key.of("growing");
         Vote vote;
         do {
