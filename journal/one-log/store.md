@@ -4,6 +4,8 @@ Objects now lie in pages and are overwritten in place, the leader's tables are d
 **A commit costs the leader and each follower 40 to 60% of what it did. On real servers the goals are missed:** under `moves --clients 4` the leader's thread takes 12 µs where 3 to 5 were wanted, and a follower's 3.3 for 2.
 Checkpoints take 0.7, and the collector 0.3. No cluster has been shown to carry 250,000 moves a second.
 
+[A later change](deciding.md) replaced the hints and the tables of unapplied writes, and moved the objects to another thread. Trap 167 went with those tables.
+
 ## The problem
 
 In [the harness](StoreCost.java) a move took the leader 8 to 11 µs, and a follower 4. Almost none of that was computing. On this machine a load that misses the second-level cache (1 MB) takes

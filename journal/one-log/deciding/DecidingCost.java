@@ -50,7 +50,7 @@ public class DecidingCost {
         Meter reading = new Meter(), deciding = new Meter(), applying = new Meter(), helping = new Meter();
         var maker = Arrays.stream(Recorder.class.getDeclaredConstructors()).filter(c -> c.getParameterCount() == 2).findAny().get();
         maker.setAccessible(true);
-        Object recorder = maker.newInstance(1, java.lang.reflect.Proxy.newProxyInstance(Recorder.class.getClassLoader(), new Class<?>[] {maker.getParameterTypes()[1]}, (a, b, c) -> null));
+        Object recorder = maker.newInstance(1, java.lang.reflect.Proxy.newProxyInstance(Recorder.class.getClassLoader(), new Class<?>[] {maker.getParameterTypes()[1]}, (a, b, c) -> false));
         STATE.recordIn((ReplicaHistory) java.lang.reflect.Proxy.newProxyInstance(ReplicaHistory.class.getClassLoader(), new Class<?>[] {ReplicaHistory.class}, (a, b, c) -> recorder));
         var decider = new Decider(STATE, 1);
         load(decider);

@@ -10,7 +10,7 @@
  *   <li>{@link dev.hawser.server.store.safety.Rules} makes a vote and a time of that, and
  *       {@link dev.hawser.server.store.safety.Commits} the entries.
  *   <li>{@link dev.hawser.server.store.safety.Decider} runs both on the leader, ahead of replication, and logs the effects.
- *   <li>{@link dev.hawser.server.store.safety.Applier} applies those on every replica.
+ *   <li>{@link dev.hawser.server.store.safety.Applier} applies those on every replica, and leaves the objects to {@code LaggingShares}.
  *   <li>{@link dev.hawser.server.store.safety.Voter} is the little that a leader may say without the log.
  *   <li>{@link dev.hawser.server.store.safety.Stamps} gives batches their times, and lets a leader close time ahead of the log.
  *   <li>{@link dev.hawser.server.store.safety.Moves} says which shares the group serves, and how one leaves or arrives.

@@ -20,6 +20,7 @@ import dev.hawser.server.store.log.FeedStep;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,12 +76,7 @@ class DeciderTest {
     /** Nothing may merge the adds early. Validating one would, and so would the leader's check of a batch's first writes. */
     @Test
     void anAddThatHasBeenAppliedIsNotCountedAgain() {
-        List<Attempt> adders = Stream.of(B, B.successor())
-                .map(prefix -> group.attempt(Stream.concat(
-                                IntStream.range(0, 100).mapToObj(key -> put(prefix.plusLong(key + 1L))),
-                                Stream.of(new Change.Add(A, 1)))
-                        .toArray()))
-                .toList();
+        List<Attempt> adders = List.of(lateAdder(B), lateAdder(B.successor()));
         for (Attempt adder : adders) {
             propose(new Command.Validate(List.of(1, 2), adder, false));
             assertThat(applyNext()).isInstanceOf(Vote.Yes.class);
@@ -91,6 +87,29 @@ class DeciderTest {
         applyNext();
 
         assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+    }
+
+    @Test
+    void anAddThatTheSharesStillLackIsCountedOnce() {
+        state.shareWorkWith(List.<Executor>of(task -> {}), 0);
+        Attempt prepared = lateAdder(B);
+        propose(new Command.Validate(List.of(1, 2), prepared, false));
+        assertThat(applyNext()).isInstanceOf(Vote.Yes.class);
+        propose(validate(lateAdder(B.successor())));
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+        propose(new Command.Commit(AttemptId.of(prepared), 20));
+
+        propose(validate(group.attempt(new Guard.Between(A, 2, 2), put(B))));
+        applyNext();
+
+        assertThat(applyNext()).isInstanceOf(Vote.Committed.class);
+    }
+
+    private Attempt lateAdder(Key prefix) {
+        return group.attempt(Stream.concat(
+                        IntStream.range(0, 100).mapToObj(key -> put(prefix.plusLong(key + 1L))),
+                        Stream.of(new Change.Add(A, 1)))
+                .toArray());
     }
 
     @Test
