@@ -16,17 +16,23 @@ Before a planned stop it lets only four pass, so as not to hold the stop up. Fro
 A call that has waited is sent only while a round trip is left beyond that margin. After a move, that is the round trip which was measured to the candidate. Otherwise the call is refused, and is known not to have been applied.
 Two round trips were tried, and so was holding calls back until the next pulse. On real processes both refused calls that would have committed, also some with a deadline of 600 ms.
 
-*What is left.* A move still takes a dial, in which nothing is sent. So a call whose deadline is shorter than that is refused. One that is sent just after it has little to spare, and is unknown if the new gateway is slow with its first answers. To close that, the old session would have to carry attempts until the new one has begun.
+*What that left.* A move still took a dial, in which nothing was sent. So a call whose deadline is shorter than that is refused. One that is sent just after it has little to spare, and is unknown if the new gateway is slow with its first answers. To close that, the old session would have to carry attempts until the new one has begun.
 
 The tester's story was run again, with 10 stops, a round trip of 80 ms, and all processes on three cores. Of about 2,100 calls of each client with a deadline of 300 ms, Java had 5 unknown and 1 refused, against 3 and 0 with the first fix alone. TypeScript had 2 and 13, against 10 and 0. So only the simulation shows a gain for Java. No call with a deadline of 600 ms failed, and every counter matched.
 
-**Cost.** A move may come later, by up to a second before a planned stop. A process that always has such an attempt under way declines a referral after ten seconds, and stays.
+**Second fix.** The process now starts its next main session while the old one still serves, and changes over with the welcome. By then the old session has brought the view further than the new one's hello.
+That is just what a shortcut does, so the code that trims entries and checks bookmarks for shortcuts serves, and neither the gateway nor the wire changed. Attempts under way are sent again, and the old session is heard for one more round trip, for confirmations only.
+In the simulation, calls with a deadline of two round trips now all commit in view during a stop. We also thought of a second hello on the candidate's link. That saves a dial, but leaves a break of one round trip, and needs a change of the wire.
+
+*What is left.* A process with a share that is joining or aside, or with over 2,048, cannot be trimmed so, and moves as before.
+
+**Cost.** Such a move may come later, by up to a second before a planned stop. A process that always has such an attempt under way declines a referral after ten seconds, and stays.
 Before a planned stop, its calls wait about a round trip longer. A few calls are refused that would just have committed.
 
-**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. The one for the rest is an expected failure. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
+**Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
 
 **Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.
 
 Another tester read the later changes, and ran both clients beside those with the first fix alone, with a round trip of 80 ms. Through 9 planned stops on four cores, all 13,031 calls committed, with deadlines of 600 and 1,500 ms. Two runs with 15 stops on two saturated cores left many calls refused or unknown in old and new clients, also outside the stops, so they show no gain. In one, the new TypeScript client had 78 unknown at 1,500 ms against 13, and in the other 168 against 147. Every counter matched in all three.
 
-**For users.** When a process moves to another gateway, for a planned stop or to even out the load, a transaction whose deadline is only a few round trips may be refused, or get an unknown outcome, which resolves as usual.
+**For users.** A process that must move to another gateway while it is opening or closing a share, or has an unavailable one or over 2,048, sends nothing for a moment. A transaction whose deadline is only a few round trips may then be refused, or get an unknown outcome, which resolves as usual.

@@ -4,3 +4,5 @@
 |---|---|---|
 | `RestartBesideALostServerTest.theTwoThatRunServe` | Removed. It was an expected failure that demanded service after a loss of power, which [no safe design can give](../bugs/a-restart-beside-a-lost-server.md). | `afterAPlannedRestartTheTwoThatRunServe` demands it after a planned stop. |
 | `RestartBesideALostServerTest.theGroupServesOnceTheFirstIsBack` | Renamed, and stricter. | `afterACrashTheGroupServesOnlyOnceTheFirstIsBack` also demands the refusal before. |
+| `AnswerDuringAMoveTest.aPlannedStopFailsNoCallWhoseDeadlineIsShorterThanAMove` | No longer expected to fail. | Itself. |
+| `AnswerDuringAMoveTest.aCallThatBeginsDuringAMoveIsNotSentTooLateForItsAnswer` | Split, since a planned move holds no call back any more. A call with less than a round trip is then sent, as at any time. | `aCallThatBeginsAfterABreakIsNotSentTooLateForItsAnswer` has the same assertions after a broken link. `aCallThatBeginsDuringAMoveCommitsIfItHasARoundTrip` demands commits where refusals were allowed. |

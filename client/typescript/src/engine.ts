@@ -85,6 +85,15 @@ export class Engine implements ConnectionListener, ShortcutListener {
     return { view: this.views.receivedTime, shares: this.#resumedShares };
   }
 
+  areAllSharesCurrent(): boolean {
+    return this.#intake.takesEntriesAhead && this.views.wantedShares.length === this.#intake.openShares.length;
+  }
+
+  onSuccessor(view: number, shares: number[]): void {
+    this.#resumedShares = shares;
+    this.#intake.onSuccessor(view);
+  }
+
   resumePoints(roomBytes: number): ResumePoint[] {
     return this.views.downloads.points(roomBytes);
   }

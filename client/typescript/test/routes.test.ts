@@ -64,7 +64,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   };
   const held = () => ({ view: 100, shares });
   const tokens = { current: '', refreshIfDue() {}, onRejected() {} } as unknown as Tokens;
-  const calls = { areUrgent: false };
+  const calls = { areUrgent: false, haveCurrentShares: false };
   const listener = {
     holdings: held,
     heldShares: held,
@@ -72,6 +72,8 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     resumePoints: () => [],
     awaitsUrgentAnswer: () => calls.areUrgent,
     onMovingAsAsked() {},
+    areAllSharesCurrent: () => calls.haveCurrentShares,
+    onSuccessor() {},
     onSessionLost() {},
     onNewLeader() {},
     onTick() {},
@@ -120,6 +122,21 @@ test('a referred process does not leave an answer behind that it has no time to 
   calls.areUrgent = false;
   await pass(500);
   expect(present()).toBe(others[2]);
+});
+
+test('a process whose shares are all current moves without a break, and hears the old session for a round trip more', async () => {
+  const { connection, links, first, present, calls } = await start();
+  calls.areUrgent = calls.haveCurrentShares = true;
+  first.say(new Writer().byte(CLOSING));
+  for (let ms = 0; ms < 100 && connection.url === first.url; ms++) {
+    await pass(1);
+    expect(connection.isReadyForAttempts).toBe(true);
+  }
+  expect(connection.url).not.toBe(first.url);
+  expect(first.isOpen).toBe(true);
+
+  await pass(10);
+  expect(links.filter((link) => link.isOpen).map((link) => link.host)).toEqual([present()]);
 });
 
 test('on notice, a process waits for such an answer, but only for a second', async () => {

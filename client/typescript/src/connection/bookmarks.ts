@@ -53,6 +53,14 @@ export class Bookmarks {
     this.#unconfirmed.clear();
   }
 
+  /** Hears that the next main session has sent these in its hello already. What has come since counts as a shortcut's. */
+  onMainSessionBegunAt(sent: readonly Bookmark[]): void {
+    for (const bookmark of this.all.filter((known) => !sent.includes(known))) {
+      this.#unknownToMainSession.set(bookmark.group, bookmark);
+      this.#unconfirmed.add(bookmark.group);
+    }
+  }
+
   /** Returns those in which a shortcut has got ahead of the main session since the last call. */
   takeUnknownToMainSession(): Bookmark[] {
     const taken = [...this.#unknownToMainSession.values()];

@@ -7,7 +7,7 @@ import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
 import { Moment } from './moment.js';
 import { Probes } from './probes.js';
-import { RouteChooser } from './route-chooser.js';
+import { RouteChooser, type Succession } from './route-chooser.js';
 import { Session, type SessionListener } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
@@ -32,6 +32,10 @@ export interface ConnectionListener {
   holdings(): { view: number; shares: number[] };
   /** Says the same, so that a gateway gets ready for it. This changes nothing in the process. */
   heldShares(): { view: number; shares: number[] };
+  /** Tells whether no share is joining or aside, so that a session which begins beside the present one could take over. */
+  areAllSharesCurrent(): boolean;
+  /** Such a session has become the main one, and its welcome follows. Its frames start at this view. */
+  onSuccessor(view: number, shares: number[]): void;
   /** Says, in at most so many bytes, where the downloads stand that could not be finished. */
   resumePoints(roomBytes: number): ResumePoint[];
   /** A `welcome` begins a session, which knows nothing of what was sent before. */
@@ -82,6 +86,8 @@ export class Connection {
   #movedOverAt: string[] = [];
   #trouble: Problem;
   #session: Session | undefined;
+  /** The session that a successor has replaced is heard for one more round trip, so that the confirmations on their way still count. */
+  #former: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
   #redial: ReturnType<typeof setTimeout> | undefined;
   /** During an outage, a session may only ask whether its gateway would take one. */
@@ -95,6 +101,12 @@ export class Connection {
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
   #helloSentAt = new Moment();
+  readonly #mainListener: SessionListener = {
+    hello: () => (this.#onlyAsks ? this.#candidateHello([]) : this.#hello()),
+    onMessage: (message) => this.#onMessage(message),
+    onBroken: (why) => this.#onBroken(why),
+    onCrashed: (failure) => this.crash(failure),
+  };
 
   constructor(
     private readonly urls: readonly string[],
@@ -113,6 +125,7 @@ export class Connection {
       expectRoundTrip: (ms) => void (this.probes.expectedMs = ms),
       awaitsUrgentAnswer: () => listener.awaitsUrgentAnswer(),
       send: (message) => this.send(message),
+      succession: () => this.#succession(),
       switchTo: (url, why, wasAsked) => this.#switchTo(url, why, wasAsked),
     });
     this.#trouble = { code: 'unavailable', text: `None of ${urls.join(', ')} has answered yet.` };
@@ -197,6 +210,7 @@ export class Connection {
     clearInterval(this.#ticker);
     clearTimeout(this.#redial);
     this.#chooser.onSessionEnded();
+    this.#closeFormer();
     this.#session?.close();
     this.#session = undefined;
     this.#trouble = { code: 'unavailable', text: why };
@@ -245,12 +259,7 @@ export class Connection {
     const url = this.#addresses.next();
     this.#onlyAsks = this.#addresses.isInOutage && !this.#addresses.isBest(url);
     try {
-      this.#session = new Session(url, this.openSocket(url), {
-        hello: () => (this.#onlyAsks ? this.#candidateHello([]) : this.#hello()),
-        onMessage: (message) => this.#onMessage(message),
-        onBroken: (why) => this.#onBroken(why),
-        onCrashed: (failure) => this.crash(failure),
-      });
+      this.#session = new Session(url, this.openSocket(url), this.#mainListener);
     } catch (failure) {
       this.#noteFailure(url, { code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
       this.#dialAgain();
@@ -285,6 +294,55 @@ export class Connection {
     this.#addresses.onAnswered();
     this.#addresses.turnTo(url);
     this.#abandon({ code: 'unavailable', text: `Left gateway ${this.#session?.url}, as ${why}.` }, 0);
+  }
+
+  #succession(): Succession | undefined {
+    const { view, shares } = this.listener.heldShares();
+    if (!this.listener.areAllSharesCurrent() || shares.length > MAX_NAMED_SHARES) return undefined;
+    const [token, bookmarks, madeAt] = [this.tokens.current, this.bookmarks.all, new Moment()];
+    return {
+      hello: encode({ kind: 'hello', cluster: this.#cluster, token, view, shares, bookmarks }),
+      complete: (successor, welcome) => {
+        const isUnchanged =
+          this.listener.areAllSharesCurrent() && String(this.listener.heldShares().shares) === String(shares);
+        if (!isUnchanged || welcome.cluster !== this.#cluster) return false;
+        this.#retireSession();
+        this.#addresses.turnTo(successor.url);
+        this.#addresses.next();
+        successor.listener = this.#mainListener;
+        this.#session = successor;
+        this.#sessionToken = token;
+        this.#helloSentAt = madeAt;
+        this.bookmarks.onMainSessionBegunAt(bookmarks);
+        this.listener.onSuccessor(view, shares);
+        this.#onMessage(welcome);
+        return true;
+      },
+    };
+  }
+
+  #retireSession(): void {
+    this.#closeFormer();
+    this.#former = this.#session!;
+    this.#former.listener = {
+      ...this.#mainListener,
+      onBroken: () => this.#closeFormer(),
+      onMessage: (message) => {
+        if (message.kind === 'committed') this.listener.onMessage(message);
+        else if (message.kind === 'bookmarks' && !this.bookmarks.noteFromShortcut(message.bookmarks))
+          this.#closeFormer();
+      },
+    };
+    if (!this.listener.awaitsUrgentAnswer()) this.#closeFormer();
+    this.#chooser.onSessionEnded();
+    this.#session = undefined;
+    this.bookmarks.onMainSessionEnded();
+    this.listener.onSessionLost();
+  }
+
+  #closeFormer(): void {
+    this.#former?.close();
+    this.#former = undefined;
   }
 
   #onBroken(why: string): void {
@@ -406,6 +464,7 @@ export class Connection {
     } else if (message.kind === 'fallbacks') {
       this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
+      this.#closeFormer();
       this.probes.onAnswered(message.probe);
       const askedAt = this.probes.sentAt(message.probe);
       if (askedAt) this.clusterTime = { time: message.time, askedAt };
@@ -461,6 +520,7 @@ export class Connection {
   #dialAgain(pauseMs = this.#addresses.failAndDrawMs()): void {
     if (this.state === 'closed') return;
     this.#chooser.onSessionEnded();
+    this.#closeFormer();
     this.#session?.close();
     this.#session = undefined;
     this.bookmarks.onMainSessionEnded();

@@ -1,5 +1,5 @@
 import { encode, type ToGateway } from '../wire/to-gateway.js';
-import type { ToProcess } from '../wire/to-process.js';
+import type { Incoming, ToProcess } from '../wire/to-process.js';
 import type { Addresses } from './addresses.js';
 import type { Session, SessionListener } from './session.js';
 
@@ -27,7 +27,15 @@ const REASONS = {
 
 type Reason = keyof typeof REASONS;
 
+const isAsked = ({ reason }: Search) => reason === 'notice' || reason === 'referral';
 const drawTicks = (leastTicks: number) => Math.floor((1 + Math.random()) * leastTicks);
+
+/** A move without a break: an ordinary session begins beside the present one, and takes over with its welcome. */
+export interface Succession {
+  readonly hello: Uint8Array;
+  /** Makes the session the main one, or returns false if the process no longer has the shares of the hello. */
+  complete(successor: Session, welcome: Incoming<'welcome'>): boolean;
+}
 
 /** The connection, as its route chooser sees it. */
 export interface Traveller {
@@ -42,6 +50,8 @@ export interface Traveller {
   expectRoundTrip(ms: number): void;
   awaitsUrgentAnswer(): boolean;
   send(message: ToGateway): void;
+  /** Returns nothing unless all shares are current. */
+  succession(): Succession | undefined;
   switchTo(url: string, why: string, wasAsked: boolean): void;
 }
 
@@ -58,6 +68,7 @@ interface Search {
   leavingUntilTicks: number;
   /** Whether the candidate is told only of the shares that are out of reach. A gateway that reaches none of them declines. */
   onlyAsks: boolean;
+  succession?: Succession | undefined;
 }
 
 /**
@@ -236,7 +247,7 @@ export class RouteChooser {
     const url = search.unasked.shift();
     if (url === undefined) return search.candidates.size === 0 ? this.#giveUp(search) : undefined;
     const candidate: Session | undefined = this.traveller.dial(url, {
-      hello: () => this.traveller.candidateHello(this.#namedIn(search)),
+      hello: () => search.succession?.hello ?? this.traveller.candidateHello(this.#namedIn(search)),
       onMessage: (message) => this.#onMessage(search, candidate!, message),
       onBroken: () => this.#drop(search, candidate!),
       // Nothing that a candidate says reaches the copies.
@@ -275,8 +286,14 @@ export class RouteChooser {
       this.#drop(search, candidate);
     } else if (message.kind === 'welcome') {
       candidate.isWelcomed = true;
-      this.#onWelcome(search, candidate);
+      if (search.succession) this.#succeed(search, search.succession, candidate, message);
+      else this.#onWelcome(search, candidate);
     } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
+      const succession = isAsked(search) ? this.traveller.succession() : undefined;
+      if (succession) {
+        search.unasked.unshift(candidate.url);
+        return this.#drop(search, candidate, succession);
+      }
       if (this.#waitsForAnswer(search)) return;
       if (!search.onlyAsks) return this.#switchTo(search, candidate);
       search.onlyAsks = false;
@@ -302,7 +319,7 @@ export class RouteChooser {
 
   /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */
   #waitsForAnswer(search: Search): boolean {
-    if (search.reason !== 'referral' && search.reason !== 'notice') return false;
+    if (!isAsked(search)) return false;
     if (!this.traveller.awaitsUrgentAnswer()) return false;
     // No gap has come by itself, so one is made. It lasts until the next pulse, or a little longer if none comes.
     if (search.reason === 'notice' && ++search.pulsesLetPass > 1) search.leavingUntilTicks = search.ticks + 3;
@@ -314,14 +331,28 @@ export class RouteChooser {
     candidate.send(encode({ kind: 'probe', number: ++search.probes }));
   }
 
-  #drop(search: Search, candidate: Session): void {
+  #drop(search: Search, candidate: Session, succession?: Succession): void {
+    search.succession = succession;
     candidate.close();
     search.candidates.delete(candidate);
     search.leavingUntilTicks = 0;
     this.#askNext(search);
   }
 
-  #switchTo({ reason, roundTripMs }: Search, candidate: Session): void {
+  #succeed(search: Search, succession: Succession, candidate: Session, welcome: Incoming<'welcome'>): void {
+    search.candidates.delete(candidate);
+    this.#noteMove(search);
+    if (succession.complete(candidate, welcome)) return;
+    candidate.close();
+    this.traveller.switchTo(candidate.url, REASONS[search.reason], true);
+  }
+
+  #switchTo(search: Search, candidate: Session): void {
+    if (isAsked(search)) this.#noteMove(search);
+    this.traveller.switchTo(candidate.url, REASONS[search.reason], isAsked(search));
+  }
+
+  #noteMove({ reason, roundTripMs }: Search): void {
     // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
     if (
       reason === 'referral' &&
@@ -329,9 +360,7 @@ export class RouteChooser {
     ) {
       this.#declinesUntilTick = this.#ticks + REFERRAL_REST_TICKS;
     }
-    const wasAsked = reason === 'notice' || reason === 'referral';
-    if (wasAsked) this.traveller.expectRoundTrip(roundTripMs);
-    this.traveller.switchTo(candidate.url, REASONS[reason], wasAsked);
+    this.traveller.expectRoundTrip(roundTripMs);
   }
 
   #giveUp({ reason }: Search): void {

@@ -46,7 +46,8 @@ export class Session {
   constructor(
     readonly url: string,
     private readonly socket: Socket,
-    private readonly listener: SessionListener,
+    /** A new one gets all further news, also the rest of a packet that is being read. */
+    public listener: SessionListener,
   ) {
     socket.binaryType = 'arraybuffer';
     socket.addEventListener('open', () => this.#isClosed || this.send(listener.hello()));

@@ -69,6 +69,12 @@ export class Intake {
     this.views.dropStaged();
   }
 
+  /** The last session has brought the view further than this one's hello, just as a shortcut would have. */
+  onSuccessor(viewOfHello: number): void {
+    this.#mainView = this.#toldView = viewOfHello;
+    this.tellMainSession();
+  }
+
   /** The session was told the view before the open was sent, and nothing else has moved it since. So the session has caught up. */
   onOpened(): void {
     this.#mainView = this.received;

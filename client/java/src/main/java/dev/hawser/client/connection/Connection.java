@@ -38,7 +38,8 @@ public final class Connection {
 
     private @Nullable Timer ticker;
     private @Nullable Session session;
-    private @Nullable RouteChooser chooser;
+    private @Nullable Session former;
+private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
     private volatile long cluster;
     private volatile boolean hasOverloadToReport;
@@ -187,10 +188,47 @@ public final class Connection {
         switchTo(address, reason);
     }
 
-    private void leaveFor(Session current, String address, String reason) {
+    /** Returns the hello of a session that could take over without a break, or null if none could just now. */
+ToGateway.@Nullable Hello helloOfSuccessor() {
+return settings.operator() ? null : listener.helloOfSuccessor(cluster, tokens.current());
+}
+
+/** Makes a session that has just been welcomed the main one, or returns false if the process no longer has the shares of its hello. */
+boolean moveTo(Session successor, ToProcess.Welcome welcome, String reason) { Session left = session;
+ToGateway.Hello hello = helloOfSuccessor();
+if (left == null || welcome.cluster() != cluster || hello == null || !hello.shares().equals(successor.hello().shares())) {
+return false;
+}
+failures.onLost(left, leaving(left, reason), loop.nowMicros());
+closeFormer();
+former = left;
+left.handTo(new Former());
+left.flush();
+if (!listener.awaitsUrgentAnswer()) { closeFormer(); }
+forgetSession();
+listener.onSessionLost();
+
+addresses().turnTo(successor.address());
+addresses().next();
+session = successor;
+successor.handTo(new Main(false));
+chooser = new RouteChooser(loop, tuning, this, successor, moves);
+bookmarks.onMainSessionBegunAt(successor.hello().bookmarks());
+listener.onSuccessor(successor.hello());
+onWelcome(successor, welcome);
+return true;
+}
+
+private void closeFormer() {
+if (former != null) { former.close(); former = null; }
+}
+
+private static Problem leaving(Session left, String reason) { return new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + left.address() + ", as " + reason + "."); }
+
+private void leaveFor(Session current, String address, String reason) {
         abandon(
                 current,
-                new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + current.address() + ", as " + reason + "."));
+                leaving(current, reason));
         addresses().turnTo(address);
         // Turns may be waiting, so there is no pause.
         redial.ringBy(loop.nowMicros());
@@ -373,7 +411,8 @@ public final class Connection {
             }
             elected.forEach(listener::onNewLeader);
         } else if (message instanceof ToProcess.Pulse pulse) {
-            probes.onAnswered(pulse.probe(), loop.nowMicros());
+            closeFormer();
+probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
             if (chooser != null) {
                 chooser.onPulse();
@@ -451,6 +490,11 @@ public final class Connection {
 
     private void endSession(Session ending) {
         ending.close();
+closeFormer();
+forgetSession();
+}
+
+private void forgetSession() {
         bookmarks.onMainSessionEnded();
         if (chooser != null) {
             chooser.close();
@@ -459,7 +503,19 @@ public final class Connection {
         chooser = null;
     }
 
-    /** Hears the main session. During an outage that may only ask whether the gateway would take one. */
+    /** Hears the session that a successor has replaced, for one more round trip, so that the confirmations on their way still count. */
+private final class Former implements Session.Listener {
+@Override
+public void onMessage(Session from, ToProcess message) {
+if (message instanceof ToProcess.Committed) { listener.onMessage(message); }
+else if (message instanceof ToProcess.Bookmarks brought && !bookmarks.noteFromShortcut(brought.bookmarks())) { closeFormer(); }
+}
+
+@Override
+public void onLost(Session lost, String why) { closeFormer(); }
+}
+
+/** Hears the main session. During an outage that may only ask whether the gateway would take one. */
     private final class Main implements Session.Listener {
         private final boolean onlyAsks;
 
@@ -516,7 +572,13 @@ public final class Connection {
         /** Says what the process holds, so that a gateway gets ready for it. This changes nothing in the process. */
         ToGateway.Hello helloAhead(long cluster, String token);
 
-        /** Tells whether the process has no share yet. */
+        /** Says the same for a session that begins beside the present one, or returns null unless all shares are current. */
+ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token);
+
+/** Such a session has become the main one, and its welcome follows. Its frames start at the view of this hello. */
+void onSuccessor(ToGateway.Hello hello);
+
+/** Tells whether the process has no share yet. */
         boolean holdsNothing();
 
         /** Tells whether some call awaits an answer, or the sight of its commit, that another session might bring too late. */

@@ -305,13 +305,17 @@ final class RouteChooser {
         /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
         private boolean onlyAsks;
 
+/** Whether the candidate is an ordinary session, which becomes the main one with its welcome. */
+private boolean isSuccessor;
+
         Search(Reason reason, List<String> addresses) {
             this.reason = reason;
             unasked = new ArrayDeque<>(addresses);
         }
 
         void askNext() {
-            String address = unasked.poll();
+            isSuccessor = false;
+String address = unasked.poll();
             if (address == null) {
                 if (candidates.isEmpty()) {
                     giveUp();
@@ -368,7 +372,14 @@ final class RouteChooser {
             }
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
-            } else if (message instanceof ToProcess.Welcome) {
+            } else if (message instanceof ToProcess.Welcome welcome && isSuccessor) {
+candidates.remove(candidate);
+noteMove();
+if (!connection.moveTo(candidate, welcome, reason.text)) {
+candidate.close();
+connection.moveAsAsked(candidate.address(), reason.text);
+}
+} else if (message instanceof ToProcess.Welcome) {
                 if (reason == Reason.SILENCE
                         || reason == Reason.NO_WELCOME
                         || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
@@ -378,13 +389,13 @@ final class RouteChooser {
                 } else {
                     probe(candidate);
                 }
-            } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse) && !waitsForAnswer()) {
-                if (onlyAsks) {
+            } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse)) {
+ToGateway.Hello successors = isAsked() ? connection.helloOfSuccessor() : null;
+if (onlyAsks || successors != null) { isSuccessor = successors != null; leavingUntilTicks = 0;
                     onlyAsks = false;
                     candidate.close();
                     candidates.remove(candidate);
-                    dialAhead(candidate.address(), connection.helloAhead());
-                } else {
+                    dialAhead(candidate.address(), successors != null ? successors : connection.helloAhead()); } else if (!waitsForAnswer()) {
                     switchTo(candidate);
                 }
             }
@@ -409,7 +420,7 @@ final class RouteChooser {
 
         /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */
         private boolean waitsForAnswer() {
-            if ((reason != Reason.REFERRAL && reason != Reason.NOTICE) || !connection.awaitsUrgentAnswer()) {
+            if (!isAsked() || !connection.awaitsUrgentAnswer()) {
                 return false;
             } else if (reason == Reason.NOTICE && ++pulsesLetPass > 1) {
                 // No gap has come by itself, so one is made. It lasts until the next pulse, or a little longer if none
@@ -424,18 +435,19 @@ final class RouteChooser {
             candidate.send(new ToGateway.Probe(++probes).encode());
         }
 
-        private void switchTo(Session candidate) {
+        private boolean isAsked() { return reason == Reason.NOTICE || reason == Reason.REFERRAL; }
+
+private void switchTo(Session candidate) {
+if (isAsked()) { noteMove(); connection.moveAsAsked(candidate.address(), reason.text); } else { connection.switchTo(candidate.address(), reason.text); }
+}
+
+private void noteMove() {
             // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
             if (reason == Reason.REFERRAL
                     && !(connection.holdsNothing() && ++memory.freeReferrals <= tuning.freeReferrals())) {
                 memory.declinesUntilMicros = loop.nowMicros() + tuning.referralRestMicros();
             }
-            if (reason == Reason.NOTICE || reason == Reason.REFERRAL) {
-                connection.probes().expectRoundTrip(roundTripMicros);
-                connection.moveAsAsked(candidate.address(), reason.text);
-            } else {
-                connection.switchTo(candidate.address(), reason.text);
-            }
+            connection.probes().expectRoundTrip(roundTripMicros);
         }
 
         private void giveUp() {

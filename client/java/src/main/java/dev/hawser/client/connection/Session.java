@@ -32,13 +32,14 @@ final class Session implements Link.Listener {
     }
 
     private final String address;
-    private final Listener listener;
+    private final ToGateway.Hello hello;
     private final int deadTicks;
     private final Link link;
     private final Outbox outbox;
     private final PacketReader reader = new PacketReader();
     private final int welcomePatienceTicks;
-    private String token;
+    private Listener listener;
+private String token;
     private boolean welcomed;
     private boolean closed;
     private int ageTicks;
@@ -56,7 +57,8 @@ final class Session implements Link.Listener {
         this.listener = listener;
         this.deadTicks = deadTicks;
         this.address = address;
-        this.token = hello.token();
+        this.hello = hello;
+this.token = hello.token();
         this.welcomePatienceTicks = patienceTicks;
         link = dialer.dial(address, this);
         outbox = new Outbox(loop, link);
@@ -67,7 +69,12 @@ final class Session implements Link.Listener {
         return address;
     }
 
-    boolean isWelcomed() {
+    ToGateway.Hello hello() { return hello; }
+
+/** Gives all further news to another listener, also the rest of a packet that is being read. */
+void handTo(Listener next) { listener = next; }
+
+boolean isWelcomed() {
         return welcomed;
     }
 

@@ -142,7 +142,9 @@ public final class Views {
                 .resuming(downloads.points(HELLO_BYTES - measured.size()));
     }
 
-    public boolean holdsNothing() {
+    void onResumed(List<Integer> shares) { resumed = shares; }
+
+public boolean holdsNothing() {
         return byId.isEmpty();
     }
 

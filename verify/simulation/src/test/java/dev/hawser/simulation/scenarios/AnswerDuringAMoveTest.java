@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -16,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -75,7 +76,7 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
+    
     void aPlannedStopFailsNoCallWhoseDeadlineIsShorterThanAMove() {
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
     }
@@ -103,30 +104,36 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    void aCallThatBeginsDuringAMoveIsNotSentTooLateForItsAnswer() {
+    void aCallThatBeginsDuringAMoveCommitsIfItHasARoundTrip() {
+assertThat(outcomesWhileDialling(100, writer -> gateway.stop())).allMatch(Outcome.Committed.class::isInstance);
+}
+
+@Test
+void aCallThatBeginsAfterABreakIsNotSentTooLateForItsAnswer() {
+assertThat(outcomesWhileDialling(50, writer -> story.cluster.links().reset(writer.client.name())))
+.anyMatch(Outcome.Committed.class::isInstance)
+.filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+.isNotEmpty()
+.allMatch(outcome -> outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.UNAVAILABLE);
+}
+
+private List<Outcome<?>> outcomesWhileDialling(int shortestMillis, Consumer<Writer> cause) {
         Writer writer =
                 crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
         moveAway();
         story.passMillis(5_000);
         List<String> moved = notingMoves();
-        story.cluster.timeline().after(1, gateway::stop);
-        story.cluster.await(() -> moved.contains(writer.client.name()), Micros.ofSeconds(5), () -> "the process moves");
+        story.cluster.timeline().after(1, () -> cause.accept(writer)); story.cluster.await(() -> moved.contains(writer.client.name()), Micros.ofSeconds(5), () -> "the process moves");
 
         List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
-        for (int millis = 50; millis <= 500; millis += 25) {
+        for (int millis = shortestMillis; millis <= 500; millis += 25) {
             calls.add(writer.client.hawser().runAsync(HASTY.withDeadline(Duration.ofMillis(millis)), tx -> {
                 writer.share("share0").counter("n").add(tx, 1);
             }));
         }
         story.passMillis(1_000);
 
-        assertThat(calls)
-                .map(call -> call.getNow(null))
-                .anyMatch(Outcome.Committed.class::isInstance)
-                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
-                .isNotEmpty()
-                .allMatch(outcome ->
-                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.UNAVAILABLE);
+        return calls.stream().<Outcome<?>>map(story::await).toList();
     }
 
     private boolean isAtTheGateway(Writer writer) {
