@@ -277,7 +277,7 @@ A bug that is open has a test that is expected to fail, and a line among the [kn
 | [The TypeScript client tries only the gateways that it was given](only-given-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [The Java client dials only the first address of a host name](only-the-first-address-of-a-name-is-dialled.md) | none | broken promise | no bug |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
-| [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | partly fixed |
+| [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34 | broken promise | partly fixed |
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |

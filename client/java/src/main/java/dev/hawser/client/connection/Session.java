@@ -156,7 +156,7 @@ boolean isWelcomed() {
             return ageTicks > frameStartTick + 1;
         } else if (message instanceof ToProcess.FrameEnd) {
             frameStartTick = -1;
-        } else if (message instanceof ToProcess.Pulse) {
+        } else if (message instanceof ToProcess.Pulse || message instanceof ToProcess.Committed) {
             return true;
         }
         return false;

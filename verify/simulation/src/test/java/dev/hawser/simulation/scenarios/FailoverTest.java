@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.simulation.world.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
@@ -90,7 +91,20 @@ class FailoverTest {
         assertThat(terms(operator.status())).isEqualTo(terms);
     }
 
-    private static List<Integer> terms(ClusterStatus status) {
+    @ParameterizedTest
+@CsvSource({"1, false", "1, true", "3, false", "3, true"})
+void aReturningStoreThatIsShortOfProcessorTimeSlowsNobody(int groups, boolean isEmpty) {
+var port = new BusyPort(3, groups, 1);
+SimulatedServer store = port.leader();
+store.swapDisk(isEmpty ? new SimulatedDisk(new Dice(1)) : store.disk());
+port.longestWaitMillisUntil(2_000);
+store.start();
+port.story.passMillis(200);
+store.process().starve(40_000);
+assertThat(port.longestWaitMillisUntil(10_000)).isLessThanOrEqualTo(100);
+}
+
+private static List<Integer> terms(ClusterStatus status) {
         return status.groups().stream().map(ClusterStatus.GroupStatus::term).toList();
     }
 
