@@ -20,7 +20,7 @@ Each round trip is a mean, since withheld cores show in the tail and a queue fee
 
 ## When to move
 
-It takes 1.4 times the best follower's figure and 1 ms more, for 8 s on balance. Those numbers are a guess between noise and the factor of 1.9 that we saw. They have not been tuned on real machines.
+It takes 1.5 times the best follower's figure and 1 ms more, for 8 s on balance. Those numbers are a guess between noise and the factor of 1.9 that we saw. The factor was 1.4 at first, and three servers on the same saturated cores then moved the lead for 17.3 ms against 11.2. They have not been tuned on real machines.
 
 A leader's packets and interrupts can still slow its pings, and no passive measure tells that from a bad host. So a handover is also a trial. After 30 s, the smaller of the old leader's gain and the new one's loss is taken for the burden of leading.
 It is added to the followers' figures for ten minutes. Load alone therefore costs at most one needless handover in that time.

@@ -150,12 +150,16 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
-public ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token) { return intake.successorsHello(cluster, token); }
+    public ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token) {
+        return intake.successorsHello(cluster, token);
+    }
 
-@Override
-public void onSuccessor(ToGateway.Hello hello) { intake.onSuccessor(hello); }
+    @Override
+    public void onSuccessor(ToGateway.Hello hello) {
+        intake.onSuccessor(hello);
+    }
 
-@Override
+    @Override
     public boolean holdsNothing() {
         return views.holdsNothing();
     }

@@ -348,6 +348,20 @@ class MovingTest {
     }
 
     @Test
+    void aCrashBeforeTheLogHasNotedADiscardLeavesNoDamage() {
+        cluster.commit(300);
+        cluster.moveTo(0, List.of(1, 2, 4));
+
+        cluster.node(3).walLoop().pauseFor(1_000_000);
+        cluster.node(3).replica().discard();
+        cluster.runMillis(100);
+        cluster.node(3).restart();
+        cluster.runMillis(100);
+
+        assertThat(cluster.node(3).status().loss()).isNull();
+    }
+
+    @Test
     void aDiscardedGroupLeavesNoCheckpointAndIsNotFoundOnTheDisk() {
         cluster.commit(300);
         cluster.moveTo(0, List.of(1, 2, 4));

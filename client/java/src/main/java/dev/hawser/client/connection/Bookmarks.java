@@ -75,14 +75,16 @@ final class Bookmarks {
     }
 
     /** Hears that the next main session has sent these in its hello already. What has come since counts as a shortcut's. */
-void onMainSessionBegunAt(List<SignedBookmark> sent) {
-for (SignedBookmark bookmark : byGroup.values()) {
-if (!sent.contains(bookmark)) {
-unknownToMainSession.put(bookmark.group(), bookmark);
-unconfirmed.add(bookmark.group());
-}}}
+    void onMainSessionBegunAt(List<SignedBookmark> sent) {
+        for (SignedBookmark bookmark : byGroup.values()) {
+            if (!sent.contains(bookmark)) {
+                unknownToMainSession.put(bookmark.group(), bookmark);
+                unconfirmed.add(bookmark.group());
+            }
+        }
+    }
 
-/** Returns those in which a shortcut has got ahead of the main session since the last call. */
+    /** Returns those in which a shortcut has got ahead of the main session since the last call. */
     List<SignedBookmark> takeUnknownToMainSession() {
         if (unknownToMainSession.isEmpty()) {
             return List.of();

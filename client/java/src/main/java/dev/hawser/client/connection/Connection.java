@@ -39,7 +39,7 @@ public final class Connection {
     private @Nullable Timer ticker;
     private @Nullable Session session;
     private @Nullable Session former;
-private @Nullable RouteChooser chooser;
+    private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
     private volatile long cluster;
     private volatile boolean hasOverloadToReport;
@@ -189,46 +189,55 @@ private @Nullable RouteChooser chooser;
     }
 
     /** Returns the hello of a session that could take over without a break, or null if none could just now. */
-ToGateway.@Nullable Hello helloOfSuccessor() {
-return settings.operator() ? null : listener.helloOfSuccessor(cluster, tokens.current());
-}
+    ToGateway.@Nullable Hello helloOfSuccessor() {
+        return settings.operator() ? null : listener.helloOfSuccessor(cluster, tokens.current());
+    }
 
-/** Makes a session that has just been welcomed the main one, or returns false if the process no longer has the shares of its hello. */
-boolean moveTo(Session successor, ToProcess.Welcome welcome, String reason) { Session left = session;
-ToGateway.Hello hello = helloOfSuccessor();
-if (left == null || welcome.cluster() != cluster || hello == null || !hello.shares().equals(successor.hello().shares())) {
-return false;
-}
-failures.onLost(left, leaving(left, reason), loop.nowMicros());
-closeFormer();
-former = left;
-left.handTo(new Former());
-left.flush();
-if (!listener.awaitsUrgentAnswer()) { closeFormer(); }
-forgetSession();
-listener.onSessionLost();
+    /** Makes a session that has just been welcomed the main one, or returns false if the process no longer has the shares of its hello. */
+    boolean moveTo(Session successor, ToProcess.Welcome welcome, String reason) {
+        Session left = session;
+        ToGateway.Hello hello = helloOfSuccessor();
+        if (left == null
+                || welcome.cluster() != cluster
+                || hello == null
+                || !hello.shares().equals(successor.hello().shares())) {
+            return false;
+        }
+        failures.onLost(left, leaving(left, reason), loop.nowMicros());
+        closeFormer();
+        former = left;
+        left.handTo(new Former());
+        left.flush();
+        if (!listener.awaitsUrgentAnswer()) {
+            closeFormer();
+        }
+        forgetSession();
+        listener.onSessionLost();
 
-addresses().turnTo(successor.address());
-addresses().next();
-session = successor;
-successor.handTo(new Main(false));
-chooser = new RouteChooser(loop, tuning, this, successor, moves);
-bookmarks.onMainSessionBegunAt(successor.hello().bookmarks());
-listener.onSuccessor(successor.hello());
-onWelcome(successor, welcome);
-return true;
-}
+        addresses().turnTo(successor.address());
+        addresses().next();
+        session = successor;
+        successor.handTo(new Main(false));
+        chooser = new RouteChooser(loop, tuning, this, successor, moves);
+        bookmarks.onMainSessionBegunAt(successor.hello().bookmarks());
+        listener.onSuccessor(successor.hello());
+        onWelcome(successor, welcome);
+        return true;
+    }
 
-private void closeFormer() {
-if (former != null) { former.close(); former = null; }
-}
+    private void closeFormer() {
+        if (former != null) {
+            former.close();
+            former = null;
+        }
+    }
 
-private static Problem leaving(Session left, String reason) { return new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + left.address() + ", as " + reason + "."); }
+    private static Problem leaving(Session left, String reason) {
+        return new Problem(Problem.Code.UNAVAILABLE, "Left gateway " + left.address() + ", as " + reason + ".");
+    }
 
-private void leaveFor(Session current, String address, String reason) {
-        abandon(
-                current,
-                leaving(current, reason));
+    private void leaveFor(Session current, String address, String reason) {
+        abandon(current, leaving(current, reason));
         addresses().turnTo(address);
         // Turns may be waiting, so there is no pause.
         redial.ringBy(loop.nowMicros());
@@ -412,7 +421,7 @@ private void leaveFor(Session current, String address, String reason) {
             elected.forEach(listener::onNewLeader);
         } else if (message instanceof ToProcess.Pulse pulse) {
             closeFormer();
-probes.onAnswered(pulse.probe(), loop.nowMicros());
+            probes.onAnswered(pulse.probe(), loop.nowMicros());
             health.onPulse(pulse.unavailable());
             if (chooser != null) {
                 chooser.onPulse();
@@ -490,11 +499,11 @@ probes.onAnswered(pulse.probe(), loop.nowMicros());
 
     private void endSession(Session ending) {
         ending.close();
-closeFormer();
-forgetSession();
-}
+        closeFormer();
+        forgetSession();
+    }
 
-private void forgetSession() {
+    private void forgetSession() {
         bookmarks.onMainSessionEnded();
         if (chooser != null) {
             chooser.close();
@@ -504,18 +513,24 @@ private void forgetSession() {
     }
 
     /** Hears the session that a successor has replaced, for one more round trip, so that the confirmations on their way still count. */
-private final class Former implements Session.Listener {
-@Override
-public void onMessage(Session from, ToProcess message) {
-if (message instanceof ToProcess.Committed) { listener.onMessage(message); }
-else if (message instanceof ToProcess.Bookmarks brought && !bookmarks.noteFromShortcut(brought.bookmarks())) { closeFormer(); }
-}
+    private final class Former implements Session.Listener {
+        @Override
+        public void onMessage(Session from, ToProcess message) {
+            if (message instanceof ToProcess.Committed) {
+                listener.onMessage(message);
+            } else if (message instanceof ToProcess.Bookmarks brought
+                    && !bookmarks.noteFromShortcut(brought.bookmarks())) {
+                closeFormer();
+            }
+        }
 
-@Override
-public void onLost(Session lost, String why) { closeFormer(); }
-}
+        @Override
+        public void onLost(Session lost, String why) {
+            closeFormer();
+        }
+    }
 
-/** Hears the main session. During an outage that may only ask whether the gateway would take one. */
+    /** Hears the main session. During an outage that may only ask whether the gateway would take one. */
     private final class Main implements Session.Listener {
         private final boolean onlyAsks;
 
@@ -573,12 +588,12 @@ public void onLost(Session lost, String why) { closeFormer(); }
         ToGateway.Hello helloAhead(long cluster, String token);
 
         /** Says the same for a session that begins beside the present one, or returns null unless all shares are current. */
-ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token);
+        ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token);
 
-/** Such a session has become the main one, and its welcome follows. Its frames start at the view of this hello. */
-void onSuccessor(ToGateway.Hello hello);
+        /** Such a session has become the main one, and its welcome follows. Its frames start at the view of this hello. */
+        void onSuccessor(ToGateway.Hello hello);
 
-/** Tells whether the process has no share yet. */
+        /** Tells whether the process has no share yet. */
         boolean holdsNothing();
 
         /** Tells whether some call awaits an answer, or the sight of its commit, that another session might bring too late. */

@@ -305,8 +305,8 @@ final class RouteChooser {
         /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
         private boolean onlyAsks;
 
-/** Whether the candidate is an ordinary session, which becomes the main one with its welcome. */
-private boolean isSuccessor;
+        /** Whether the candidate is an ordinary session, which becomes the main one with its welcome. */
+        private boolean isSuccessor;
 
         Search(Reason reason, List<String> addresses) {
             this.reason = reason;
@@ -315,7 +315,7 @@ private boolean isSuccessor;
 
         void askNext() {
             isSuccessor = false;
-String address = unasked.poll();
+            String address = unasked.poll();
             if (address == null) {
                 if (candidates.isEmpty()) {
                     giveUp();
@@ -373,13 +373,13 @@ String address = unasked.poll();
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
             } else if (message instanceof ToProcess.Welcome welcome && isSuccessor) {
-candidates.remove(candidate);
-noteMove();
-if (!connection.moveTo(candidate, welcome, reason.text)) {
-candidate.close();
-connection.moveAsAsked(candidate.address(), reason.text);
-}
-} else if (message instanceof ToProcess.Welcome) {
+                candidates.remove(candidate);
+                noteMove();
+                if (!connection.moveTo(candidate, welcome, reason.text)) {
+                    candidate.close();
+                    connection.moveAsAsked(candidate.address(), reason.text);
+                }
+            } else if (message instanceof ToProcess.Welcome) {
                 if (reason == Reason.SILENCE
                         || reason == Reason.NO_WELCOME
                         || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
@@ -390,12 +390,15 @@ connection.moveAsAsked(candidate.address(), reason.text);
                     probe(candidate);
                 }
             } else if (message instanceof ToProcess.Pulse pulse && isReady(pulse)) {
-ToGateway.Hello successors = isAsked() ? connection.helloOfSuccessor() : null;
-if (onlyAsks || successors != null) { isSuccessor = successors != null; leavingUntilTicks = 0;
+                ToGateway.Hello successors = isAsked() ? connection.helloOfSuccessor() : null;
+                if (onlyAsks || successors != null) {
+                    isSuccessor = successors != null;
+                    leavingUntilTicks = 0;
                     onlyAsks = false;
                     candidate.close();
                     candidates.remove(candidate);
-                    dialAhead(candidate.address(), successors != null ? successors : connection.helloAhead()); } else if (!waitsForAnswer()) {
+                    dialAhead(candidate.address(), successors != null ? successors : connection.helloAhead());
+                } else if (!waitsForAnswer()) {
                     switchTo(candidate);
                 }
             }
@@ -435,13 +438,20 @@ if (onlyAsks || successors != null) { isSuccessor = successors != null; leavingU
             candidate.send(new ToGateway.Probe(++probes).encode());
         }
 
-        private boolean isAsked() { return reason == Reason.NOTICE || reason == Reason.REFERRAL; }
+        private boolean isAsked() {
+            return reason == Reason.NOTICE || reason == Reason.REFERRAL;
+        }
 
-private void switchTo(Session candidate) {
-if (isAsked()) { noteMove(); connection.moveAsAsked(candidate.address(), reason.text); } else { connection.switchTo(candidate.address(), reason.text); }
-}
+        private void switchTo(Session candidate) {
+            if (isAsked()) {
+                noteMove();
+                connection.moveAsAsked(candidate.address(), reason.text);
+            } else {
+                connection.switchTo(candidate.address(), reason.text);
+            }
+        }
 
-private void noteMove() {
+        private void noteMove() {
             // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
             if (reason == Reason.REFERRAL
                     && !(connection.holdsNothing() && ++memory.freeReferrals <= tuning.freeReferrals())) {

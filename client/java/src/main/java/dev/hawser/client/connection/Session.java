@@ -39,7 +39,7 @@ final class Session implements Link.Listener {
     private final PacketReader reader = new PacketReader();
     private final int welcomePatienceTicks;
     private Listener listener;
-private String token;
+    private String token;
     private boolean welcomed;
     private boolean closed;
     private int ageTicks;
@@ -58,7 +58,7 @@ private String token;
         this.deadTicks = deadTicks;
         this.address = address;
         this.hello = hello;
-this.token = hello.token();
+        this.token = hello.token();
         this.welcomePatienceTicks = patienceTicks;
         link = dialer.dial(address, this);
         outbox = new Outbox(loop, link);
@@ -69,12 +69,16 @@ this.token = hello.token();
         return address;
     }
 
-    ToGateway.Hello hello() { return hello; }
+    ToGateway.Hello hello() {
+        return hello;
+    }
 
-/** Gives all further news to another listener, also the rest of a packet that is being read. */
-void handTo(Listener next) { listener = next; }
+    /** Gives all further news to another listener, also the rest of a packet that is being read. */
+    void handTo(Listener next) {
+        listener = next;
+    }
 
-boolean isWelcomed() {
+    boolean isWelcomed() {
         return welcomed;
     }
 

@@ -98,21 +98,25 @@ public final class Intake {
     }
 
     /** Returns what starts the next main session while the present one goes on, or null unless that could be trimmed like a shortcut. */
-public ToGateway.@Nullable Hello successorsHello(long cluster, String token) {
-List<Integer> shares = openShares();
-boolean isSteady = views.holdsNothing() ? !isOpening.getAsBoolean() : takesEntriesAhead() && views.sharesAside().isEmpty();
-return isSteady && shares.size() <= MAX_NAMED_SHARES ? new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares) : null;
-}
+    public ToGateway.@Nullable Hello successorsHello(long cluster, String token) {
+        List<Integer> shares = openShares();
+        boolean isSteady = views.holdsNothing()
+                ? !isOpening.getAsBoolean()
+                : takesEntriesAhead() && views.sharesAside().isEmpty();
+        return isSteady && shares.size() <= MAX_NAMED_SHARES
+                ? new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares)
+                : null;
+    }
 
-/** The last session has brought the view further than this one's hello, just as a shortcut would have. */
-public void onSuccessor(ToGateway.Hello hello) {
-views.onResumed(hello.shares());
-mainView = hello.view();
-toldView = mainView;
-tellMainSession();
-}
+    /** The last session has brought the view further than this one's hello, just as a shortcut would have. */
+    public void onSuccessor(ToGateway.Hello hello) {
+        views.onResumed(hello.shares());
+        mainView = hello.view();
+        toldView = mainView;
+        tellMainSession();
+    }
 
-/** Tells the main session of the received view, if that has got ahead of it. */
+    /** Tells the main session of the received view, if that has got ahead of it. */
     public void tellMainSession() {
         if (isAhead() && received() > toldView) {
             toldView = received();

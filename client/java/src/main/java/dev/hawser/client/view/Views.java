@@ -142,9 +142,11 @@ public final class Views {
                 .resuming(downloads.points(HELLO_BYTES - measured.size()));
     }
 
-    void onResumed(List<Integer> shares) { resumed = shares; }
+    void onResumed(List<Integer> shares) {
+        resumed = shares;
+    }
 
-public boolean holdsNothing() {
+    public boolean holdsNothing() {
         return byId.isEmpty();
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * latency has moved with the lead, it is taken to be that <em>burden</em>, and is added to every follower's. It runs on the control loop.
  */
 final class LeaderChoice {
-    private static final double FACTOR = 1.4;
+    private static final double FACTOR = 1.5;
     private static final long NOTICEABLE_MICROS = 1_000;
     private static final int PATIENCE_TICKS = 80;
 

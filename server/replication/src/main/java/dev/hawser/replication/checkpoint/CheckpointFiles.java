@@ -6,6 +6,7 @@ import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -136,14 +137,20 @@ public final class CheckpointFiles {
         folder.run(0, disk -> folder.withdrawAll(this));
     }
 
-    /** Removes the files, after {@link #close}. */
-    public void delete() {
+    /** Removes the files, after {@link #close}. The checkpoint stays until the log has noted the discard, or a crash would make that look like damage. */
+    public void delete(Executor onceNoted) {
         folder.run(0, disk -> {
-            disk.delete(CheckpointFolder.name(group, newestIndex));
+            folder.discarded.add(CheckpointFolder.name(group, newestIndex));
             disk.delete(writingName());
             disk.delete(downloadName());
-            disk.syncFolder();
         });
+        onceNoted.execute(() -> folder.run(0, disk -> {
+            String name = CheckpointFolder.name(group, newestIndex);
+            if (folder.discarded.remove(name)) {
+                disk.delete(name);
+            }
+            disk.syncFolder();
+        }));
     }
 
     /** Makes a synced file the group's checkpoint, unless a newer one has got there first. */
@@ -152,6 +159,7 @@ public final class CheckpointFiles {
             disk.delete(name);
             return;
         }
+        folder.discarded.remove(CheckpointFolder.name(group, index));
         disk.rename(name, CheckpointFolder.name(group, index));
         disk.syncFolder();
         disk.delete(CheckpointFolder.name(group, newestIndex));

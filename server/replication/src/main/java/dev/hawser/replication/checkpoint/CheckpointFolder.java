@@ -30,6 +30,9 @@ public final class CheckpointFolder {
      */
     private final ArrayDeque<Turn> turns = new ArrayDeque<>();
 
+    /** The checkpoints that are about to be deleted, unless the group's next replica stores the same one first. Belongs to the background loop. */
+    final Set<String> discarded = new HashSet<>();
+
     private record Turn(CheckpointFiles owner, Runnable begin) {}
 
     public CheckpointFolder(GuardedDisk guarded, Loop background, long bytesPerSecond) {

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -16,8 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -76,7 +75,6 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    
     void aPlannedStopFailsNoCallWhoseDeadlineIsShorterThanAMove() {
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
     }
@@ -105,25 +103,27 @@ class AnswerDuringAMoveTest {
 
     @Test
     void aCallThatBeginsDuringAMoveCommitsIfItHasARoundTrip() {
-assertThat(outcomesWhileDialling(100, writer -> gateway.stop())).allMatch(Outcome.Committed.class::isInstance);
-}
+        assertThat(outcomesWhileDialling(100, writer -> gateway.stop())).allMatch(Outcome.Committed.class::isInstance);
+    }
 
-@Test
-void aCallThatBeginsAfterABreakIsNotSentTooLateForItsAnswer() {
-assertThat(outcomesWhileDialling(50, writer -> story.cluster.links().reset(writer.client.name())))
-.anyMatch(Outcome.Committed.class::isInstance)
-.filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
-.isNotEmpty()
-.allMatch(outcome -> outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.UNAVAILABLE);
-}
+    @Test
+    void aCallThatBeginsAfterABreakIsNotSentTooLateForItsAnswer() {
+        assertThat(outcomesWhileDialling(50, writer -> story.cluster.links().reset(writer.client.name())))
+                .anyMatch(Outcome.Committed.class::isInstance)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .isNotEmpty()
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.UNAVAILABLE);
+    }
 
-private List<Outcome<?>> outcomesWhileDialling(int shortestMillis, Consumer<Writer> cause) {
+    private List<Outcome<?>> outcomesWhileDialling(int shortestMillis, Consumer<Writer> cause) {
         Writer writer =
                 crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
         moveAway();
         story.passMillis(5_000);
         List<String> moved = notingMoves();
-        story.cluster.timeline().after(1, () -> cause.accept(writer)); story.cluster.await(() -> moved.contains(writer.client.name()), Micros.ofSeconds(5), () -> "the process moves");
+        story.cluster.timeline().after(1, () -> cause.accept(writer));
+        story.cluster.await(() -> moved.contains(writer.client.name()), Micros.ofSeconds(5), () -> "the process moves");
 
         List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
         for (int millis = shortestMillis; millis <= 500; millis += 25) {

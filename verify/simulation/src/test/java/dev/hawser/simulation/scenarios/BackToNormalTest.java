@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-
 /**
  * Trouble ends when its cause does. Thirty processes go on starting calls whatever happens: in one group, across two, and on a hot
  * key. Five seconds after the cause has gone, service must be normal. No new call fails from then on, the p99 is within twice the
@@ -153,12 +152,13 @@ class BackToNormalTest {
     }
 
     /** These logs are so short that the store would never catch up at the writers' full pace. */
-@Test
-void aRestartedStoreThatIsTooSlowToCatchUpIsWaitedForAndFailsNoCall() {
-SimulatedServer store = restartShortOfProcessorTime(40_000); int first = calls.size();
-story.cluster.await(store::isReady, Micros.ofSeconds(60), () -> store + " catches up");
-story.passMillis(10_000);
-assertThat(failuresSince(first)).isZero();
+    @Test
+    void aRestartedStoreThatIsTooSlowToCatchUpIsWaitedForAndFailsNoCall() {
+        SimulatedServer store = restartShortOfProcessorTime(40_000);
+        int first = calls.size();
+        story.cluster.await(store::isReady, Micros.ofSeconds(60), () -> store + " catches up");
+        story.passMillis(10_000);
+        assertThat(failuresSince(first)).isZero();
     }
 
     private SimulatedServer restartShortOfProcessorTime(int lagMicros) {

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.simulation.world.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
@@ -8,6 +7,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +71,8 @@ class FailoverTest {
     void eachServerRestartsOnPurpose(int groups, long seed) {
         var port = new BusyPort(3, groups, seed);
         port.story.cluster.servers().forEach(port::restart);
+        // Handing the leads back is a part of the restart.
+        new Operator(port.story).awaitStatus(ClusterStatus::settled);
         assertStallsAtMost(150, port);
     }
 
@@ -92,19 +94,19 @@ class FailoverTest {
     }
 
     @ParameterizedTest
-@CsvSource({"1, false", "1, true", "3, false", "3, true"})
-void aReturningStoreThatIsShortOfProcessorTimeSlowsNobody(int groups, boolean isEmpty) {
-var port = new BusyPort(3, groups, 1);
-SimulatedServer store = port.leader();
-store.swapDisk(isEmpty ? new SimulatedDisk(new Dice(1)) : store.disk());
-port.longestWaitMillisUntil(2_000);
-store.start();
-port.story.passMillis(200);
-store.process().starve(40_000);
-assertThat(port.longestWaitMillisUntil(10_000)).isLessThanOrEqualTo(100);
-}
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void aReturningStoreThatIsShortOfProcessorTimeSlowsNobody(int groups, boolean isEmpty) {
+        var port = new BusyPort(3, groups, 1);
+        SimulatedServer store = port.leader();
+        store.swapDisk(isEmpty ? new SimulatedDisk(new Dice(1)) : store.disk());
+        port.longestWaitMillisUntil(2_000);
+        store.start();
+        port.story.passMillis(200);
+        store.process().starve(40_000);
+        assertThat(port.longestWaitMillisUntil(10_000)).isLessThanOrEqualTo(100);
+    }
 
-private static List<Integer> terms(ClusterStatus status) {
+    private static List<Integer> terms(ClusterStatus status) {
         return status.groups().stream().map(ClusterStatus.GroupStatus::term).toList();
     }
 

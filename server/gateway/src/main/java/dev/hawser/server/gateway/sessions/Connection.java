@@ -350,8 +350,9 @@ final class Connection implements Link.Listener {
     private void beforeFlush() {
         if (session != null) {
             session.frames().beforeFlush();
-// On a lane that is far behind, both the probes and the ticks wait in its queue.
-session.pulseIfProbesAreHeldUp(silenceMicros <= services.routes().silence().probeMicros());
+            // On a lane that is far behind, both the probes and the ticks wait in its queue.
+            session.pulseIfProbesAreHeldUp(
+                    silenceMicros <= services.routes().silence().probeMicros());
         }
     }
 
