@@ -11,11 +11,13 @@ export class NotRetainedError extends HawserError {
   override name = 'NotRetainedError';
 
   constructor(
-    consumer: string,
+    consumer: string | undefined,
     readonly oldestPosition: string,
   ) {
     super(
-      `The consumer '${consumer}' would miss commits, which are no longer retained or were lost in a recovery. ` +
+      consumer === undefined
+        ? "The cluster's history does not reach back so far. 'hawser status' says how much it has."
+        :       `The consumer '${consumer}' would miss commits, which are no longer retained or were lost in a recovery. ` +
         `Copy the shares afresh, or accept the gap and go on after position ${oldestPosition}.`,
     );
   }

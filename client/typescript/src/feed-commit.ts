@@ -1,12 +1,12 @@
 import { countIn } from './kernel/fields.js';
 import { bytesOfKey, type Key, textOfKey } from './kernel/keys.js';
-import type { Reader } from './kernel/reader.js';
+import { Reader } from './kernel/reader.js';
 import { narrowed } from './kernel/writer.js';
 import { objectAfter, readChange } from './kernel/writes.js';
 import { KEY_CODECS, keyTypeOf, Kind, ListPart, splitKey, type Tuple } from './values/collection-keys.js';
 import { decodeAt } from './values/objects.js';
 import { layoutOf, type Shape } from './values/shape.js';
-import { idOf, timeOf } from './wire/history.js';
+import { idOf, readPosition, timeOf } from './wire/history.js';
 import { formatId, hex, type TransactionId } from './wire/id.js';
 
 /** All that one transaction did to the shares of a feed, or else the deletion of one of those. */
@@ -50,6 +50,29 @@ interface Objects {
   readonly after: Uint8Array | undefined;
 }
 
+/** Splits a page. Each reader stands before its record's stamp, which the changes follow. */
+export function* readRecords(records: Uint8Array): Generator<{ record: Reader; commit: string; time: number }> {
+  for (const input = new Reader(records); input.hasMore;) {
+    const record = new Reader(input.raw(input.raw(4).reduce((length, byte) => length * 256 + byte)));
+    const { commit } = readPosition(record);
+    yield { record, commit, time: timeOf(commit) };
+  }
+}
+
+export const readStamp = (record: Reader) => ({
+  timeOfDay: new Date(Number(record.signed() / 1000n)),
+  identity: record.string(),
+  label: record.string(),
+});
+
+export function* readChanges(record: Reader) {
+  while (record.hasMore) {
+    const [id, change, length] = [record.varint(), readChange(record), record.varint() - 1];
+    const before = length < 0 ? undefined : record.raw(length).slice();
+    yield { id, change, before, deletesShare: change.kind === 'delete' && !before };
+  }
+}
+
 /** Puts a commit together from its records. */
 export class RecordedCommit {
   readonly #objects = new Map<string, Objects>();
@@ -63,16 +86,11 @@ export class RecordedCommit {
 
   /** Takes a record whose position has been read. */
   add(record: Reader, names: ReadonlyMap<number, string>): void {
-    const stamp = {
-      timeOfDay: new Date(Number(record.signed() / 1000n)),
-      identity: record.string(),
-      label: record.string(),
-    };
+    const stamp = readStamp(record);
     this.#stamp ??= stamp;
-    while (record.hasMore) {
-      const [id, change, length] = [record.varint(), readChange(record), record.varint() - 1];
-      const [share, before] = [withoutGeneration(names.get(id)!), length < 0 ? undefined : record.raw(length).slice()];
-      if (change.kind === 'delete' && !before) {
+    for (const { id, change, before, deletesShare } of readChanges(record)) {
+      const share = withoutGeneration(names.get(id)!);
+      if (deletesShare) {
         this.#deletedShares.push(share);
       } else {
         const first = this.#objects.get(`${id}:${change.key}`) ?? { before };

@@ -1,15 +1,7 @@
 import type { Requests } from './connection/requests.js';
 import { NotRetainedError } from './errors.js';
-import { type FeedCommit, RecordedCommit } from './feed-commit.js';
-import { Reader } from './kernel/reader.js';
-import {
-  type ConsumerEntry,
-  covers,
-  endOfTime,
-  type HistoryPosition,
-  LAST_PART,
-  readPosition,
-} from './wire/history.js';
+import { type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
+import { type ConsumerEntry, covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
 import { hex } from './wire/id.js';
 import type { Incoming } from './wire/to-process.js';
 
@@ -44,7 +36,7 @@ export interface FeedConsumer {
   readonly lagMs: number;
 }
 
-const nameOf = (cluster: bigint) => hex(BigInt.asUintN(64, cluster), 16);
+export const nameOf = (cluster: bigint) => hex(BigInt.asUintN(64, cluster), 16);
 
 export const consumersIn = ({ history, consumers, lagsMicros }: Incoming<'consumers'>): FeedConsumer[] =>
   consumers.map(({ name, pattern, identity, position: { commit } }, index) => ({
@@ -172,9 +164,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
 
   #take({ through, names, records }: Incoming<'feedPage'>): FeedCommit[] {
     const commits = this.#unfinished ? [this.#unfinished] : [];
-    for (const input = new Reader(records); input.hasMore;) {
-      const record = new Reader(input.raw(input.raw(4).reduce((length, byte) => length * 256 + byte)));
-      const { commit } = readPosition(record);
+    for (const { record, commit } of readRecords(records)) {
       if (commits.at(-1)?.place !== commit) commits.push(new RecordedCommit(this.#cluster, commit));
       commits.at(-1)!.add(record, names);
     }

@@ -14,12 +14,14 @@ import {
   OutcomeUnknownError,
   RefusedError,
 } from './errors.js';
+import type { FeedCommit } from './feed-commit.js';
 import { consumersIn, Feed, type FeedConsumer, type FeedOptions } from './feed.js';
 import { Handle } from './handle.js';
 import { requireWellFormed } from './kernel/keys.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
 import type { SharedMap } from './collections/map.js';
 import { Lease } from './lease.js';
+import { type HistoryQuery, Past } from './past.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
@@ -234,6 +236,31 @@ export class Hawser extends Handle {
       this.#deadlineMs,
     );
     return new Feed(requests, this.#deadlineMs, opened);
+  }
+
+  /**
+   * Tells who has changed some shares, when, and from what to what. It gives the commits that match, the oldest first, each with only the
+   * changes that match. The deletion of a share counts too. No share need be open. It takes as long as the stores need to go through all commits
+   * of that span, and throws a `NotRetainedError` if the query names a moment before the start of the history.
+   */
+  history(pattern: string, query: HistoryQuery = {}): AsyncIterable<FeedCommit> {
+    return this.#pastOf(pattern).history(query);
+  }
+
+  /**
+   * Resolves to the shares of a pattern as they were. It opens them for a moment, which watchers see, and undoes the commits since. A share
+   * that was created later is empty. One that has been deleted since is among the `unavailableShares`, and only a backup has its objects. It
+   * rejects with a `NotRetainedError` if the history does not reach back so far.
+   *
+   * @param moment a time of day by the servers' clocks, or a cluster time, such as that of a commit or of a snapshot
+   */
+  async snapshotAt(moment: Date | number, pattern: string): Promise<Snapshot> {
+    return this.#pastOf(pattern).snapshotAt(moment);
+  }
+
+  #pastOf(pattern: string): Past {
+    requireSendable([pattern]);
+    return new Past(this, this.#engine.requests, this.#engine.connection, this.#deadlineMs, pattern);
   }
 
   /** Lists this identity's consumers, or for an admin all, by name. */

@@ -42,6 +42,7 @@ export {
 } from './errors.js';
 export type { FeedChange, FeedCommit } from './feed-commit.js';
 export type { Feed, FeedBatch, FeedConsumer, FeedOptions } from './feed.js';
+export type { HistoryQuery } from './past.js';
 export { type ConnectOptions, Hawser, type ShareLocation } from './hawser.js';
 export type { Lease } from './lease.js';
 export type {

@@ -85,3 +85,45 @@ test('positions name the history, which outlasts a recovery, and those of anothe
   expect(feed.position).toBe(`0000000000000001-${endOfTime(5)}`);
   expect(() => feed.seek(`0000000000000002-${endOfTime(5)}`)).toThrow('restored from a backup');
 });
+
+test('the past tells who changed a key, and what the shares held', async () => {
+  const [planner, auditor] = [await cluster.connect(), await cluster.connect()];
+  const [a, b, c] = await planner.create(['past/a', 'past/b', 'past/c']);
+  const [slots, moves] = [a!.map<string>('slots', 'integer'), b!.counter('moves')];
+  const pause = () => new Promise((resolve) => setTimeout(resolve, 50));
+  const move = (label: string, slot: number, box: string) =>
+    planner.transact(
+      (tx) => {
+        slots.put(tx, slot, box);
+        moves.add(tx, 1);
+        c!.counter('moves').add(tx, 1);
+      },
+      { label },
+    );
+  await move('first', 1, 'MSKU1');
+  await pause();
+  const noon = new Date();
+  await pause();
+  await move('other', 2, 'MSKU2');
+  await move('second', 1, 'TGHU1');
+  await planner.delete('past/c');
+
+  const then = await auditor.snapshotAt(noon, 'past/*');
+  expect([slots.values(then), moves.get(then)]).toEqual([['MSKU1'], 1]);
+  expect(then.unavailableShares).toEqual(['past/c']);
+  expect(() => then.share('past/c')).toThrow('has been deleted');
+  expect(auditor.snapshot().shares).toEqual([]);
+
+  const commits = [];
+  for await (const commit of auditor.history('past/*', { collection: 'slots', key: 1 })) commits.push(commit);
+  expect(commits.map((commit) => [commit.label, ...shown(commit)])).toEqual([
+    ['first', ['past/a', 'map', 1, undefined, 'MSKU1']],
+    ['second', ['past/a', 'map', 1, 'MSKU1', 'TGHU1']],
+  ]);
+  expect(moves.get(await auditor.snapshotAt(commits[1]!.time - 1, 'past/b'))).toBe(2);
+  const labels = [];
+  for await (const { label } of auditor.history('past/a', { since: noon })) labels.push(label);
+  expect(labels).toEqual(['other', 'second']);
+  await expect(auditor.snapshotAt(Date.now(), 'past/a')).rejects.toThrow('pass a Date');
+  await expect(auditor.snapshotAt(noon, 'past/none')).rejects.toThrow('past/none');
+});

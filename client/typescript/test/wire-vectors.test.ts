@@ -91,6 +91,7 @@ const toGateway: ToGateway[] = [
   { kind: 'listConsumers', request: 2 },
   { kind: 'removeConsumer', request: 2, consumer: 'billing', serial: 300 },
   { kind: 'askPresent', request: 2, pattern: 'yard/*', knownVersion: 300 },
+  { kind: 'findTime', request: 2, timeOfDayMicros: 300 },
   {
     kind: 'submit',
     attempt: { id, number: 2, rank: 900n, snapshot: time, acknowledgement: { heardThrough: 1000 }, parts },
@@ -225,6 +226,7 @@ const toProcess: ToProcess[] = [
   },
   { kind: 'feedPage', request: 2, through: POSITION, names: new Map([[7, 'yard/A']]), records: expect.any(Uint8Array) },
   { kind: 'notRetained', request: 2, wholeAfter: 300 },
+  { kind: 'timeFound', request: 2, time: 300 },
   {
     kind: 'present',
     request: 2,

@@ -19,6 +19,7 @@ interface Replies {
   listConsumers: Incoming<'consumers'>;
   removeConsumer: Incoming<'consumers'>;
   askPresent: Incoming<'present'>;
+  findTime: Incoming<'timeFound'> | Incoming<'notRetained'>;
   keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;

@@ -23,6 +23,7 @@ export type Question =
   | { kind: 'listConsumers' }
   | { kind: 'removeConsumer'; consumer: string; serial: number }
   | { kind: 'askPresent'; pattern: string; knownVersion: number }
+  | { kind: 'findTime'; timeOfDayMicros: number }
   | { kind: 'keep'; names: readonly string[] }
   | { kind: 'delete'; share: number; absentName?: string }
   | { kind: 'resolve'; id: TransactionId; attempt?: { number: number; fingerprint: Uint8Array } }
@@ -149,6 +150,8 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(85).varint(message.request).string(message.pattern).varint(message.knownVersion);
     case 'find':
       return out.byte(91).varint(message.request).string(message.index).bytes(message.value);
+    case 'findTime':
+      return out.byte(86).varint(message.request).varint(message.timeOfDayMicros);
     case 'locate':
       return out.byte(32).varint(message.request).string(message.name);
     case 'keep':

@@ -91,6 +91,7 @@ export type ToProcess =
     }
   | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
+  | { kind: 'timeFound'; request: number; time: number }
   | {
       kind: 'present';
       request: number;
@@ -191,6 +192,8 @@ function readMessage(input: Reader): ToProcess {
       };
     case 82:
       return { kind: 'notRetained', request: input.varint(), wholeAfter: input.varint() };
+    case 84:
+      return { kind: 'timeFound', request: input.varint(), time: input.varint() };
     case 83:
       return {
         kind: 'present',

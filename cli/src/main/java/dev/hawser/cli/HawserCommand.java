@@ -18,6 +18,7 @@ import dev.hawser.cli.backup.RestoreCommand;
 import dev.hawser.cli.data.ChangesCommand;
 import dev.hawser.cli.data.DeleteCommand;
 import dev.hawser.cli.data.GetCommand;
+import dev.hawser.cli.data.HistoryCommand;
 import dev.hawser.cli.data.ResolveCommand;
 import dev.hawser.cli.data.WatchCommand;
 import dev.hawser.cli.recover.RecoverCommand;
@@ -71,6 +72,7 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             WatchCommand.class,
             ChangesCommand.class,
+            HistoryCommand.class,
             ConsumersCommand.class,
             IndexCommand.class,
             ResolveCommand.class,

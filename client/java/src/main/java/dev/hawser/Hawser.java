@@ -2,11 +2,13 @@ package dev.hawser;
 
 import dev.hawser.net.ClientExecutors;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +171,37 @@ public interface Hawser extends AutoCloseable {
 
     /** Has the cluster forget a consumer and its position, and tells whether this identity could see one of that name. Blocks. */
     boolean removeConsumer(String name);
+
+    /**
+     * Tells who has changed a key, when, and from what to what, as far back as the cluster's history reaches. See {@link
+     * #history(HistoryQuery)}.
+     */
+    default Stream<FeedCommit> history(String share, String collection, Object key) {
+        return history(HistoryQuery.of(share).collection(collection).key(key));
+    }
+
+    /**
+     * Returns the commits that match, the oldest first, each with only the changes that match. The deletion of a share counts too. No share
+     * need be open. This blocks, and so does the stream, which reads as it is consumed. It takes as long as the stores need to go through all
+     * commits of that span.
+     *
+     * @throws NotRetainedException if the query names a moment before the start of the history
+     */
+    Stream<FeedCommit> history(HistoryQuery query);
+
+    /**
+     * Returns the shares of a pattern as they were at a time of day, by the servers' clocks. It opens them for a moment, which watchers see,
+     * and undoes the commits since. A share that was created later is empty. One that has been deleted since is among the {@linkplain
+     * Snapshot#unavailableShares unavailable}, and only a backup has its objects. Blocks.
+     *
+     * @param pattern a share's name, in which each {@code *} stands for any run of characters. One of the token's grants must cover all of it
+     * @throws NotRetainedException if the history does not reach back so far
+     * @throws NoSuchShareException if the pattern is a name, and no share has had it since
+     */
+    Snapshot snapshotAt(Instant timeOfDay, String pattern);
+
+    /** Does the same for a cluster time, such as that of a commit or of a snapshot. */
+    Snapshot snapshotAt(long time, String pattern);
 
     /**
      * Runs a transaction, and returns its body's value once the commit is durable and in this process's view.

@@ -104,8 +104,7 @@ record BackupFolder(Path path) {
     }
 
     private static boolean areAlike(HistoryPosition one, HistoryPosition other) {
-        return one.equals(other)
-                || (Increment.wholeTimeAt(one) == other.time() && Increment.wholeTimeAt(other) == one.time());
+        return one.equals(other) || (one.wholeTime() == other.time() && other.wholeTime() == one.time());
     }
 
     /** Deletes the files that no moment from this one on needs. */

@@ -128,7 +128,7 @@ final class Follower {
         for (; ; number++) {
             Increment first = Futures.await(reader.next());
             try (RecordWriter log = folder.beginLog(number, cluster, position)) {
-                if (merging.isDone() && Increment.wholeTimeAt(position) == position.time()) {
+                if (merging.isDone() && position.wholeTime() == position.time()) {
                     mergeIfDue(number, position.time());
                 }
                 position = fill(log, first, reader, progress);
@@ -153,7 +153,7 @@ final class Follower {
                 syncedNanos = nowNanos;
             }
             if (syncedNanos - acknowledgedNanos >= ACKNOWLEDGE_EVERY.toNanos()) {
-                progress.seekAfter(Increment.wholeTimeAt(next.through()));
+                progress.seekAfter(next.through().wholeTime());
                 var unused = ((FeedReader) progress).acknowledgeAsync(progress.position());
                 acknowledgedNanos = nowNanos;
             }

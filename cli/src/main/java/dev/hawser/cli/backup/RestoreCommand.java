@@ -4,7 +4,6 @@ import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
-import dev.hawser.client.backup.Increment;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -109,7 +108,7 @@ public final class RestoreCommand extends PrintingCommand {
             if (end.fault() != null) {
                 throw new IOException(end.fault());
             }
-            reached = Increment.wholeTimeAt(end.position());
+            reached = end.position().wholeTime();
         }
     }
 

@@ -81,7 +81,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
         }
 
         boolean take(Increment increment) {
-            long wholeTime = Increment.wholeTimeAt(increment.through());
+            long wholeTime = increment.through().wholeTime();
             for (HistoryRecord record : HistoryRecord.readAll(increment.records())) {
                 long stamp = record.stamp().timeOfDayMicros();
                 if (stamp <= maxMicros && record.position().time() <= maxTime) {
@@ -131,9 +131,9 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             }
             BackupFolder.End end = folder.readLogs(base, increment -> {
                 spool.add(increment, time);
-                return Increment.wholeTimeAt(increment.through()) < time;
+                return increment.through().wholeTime() < time;
             });
-            if (Increment.wholeTimeAt(end.position()) < time) {
+            if (end.position().wholeTime() < time) {
                 throw new IOException(folder.path() + " has lost a file while it was being read");
             }
             return Copies.write(spool, manifest.cluster(), time, timeOfDay, path);

@@ -1,5 +1,7 @@
 package dev.hawser.cli.common;
 
+import dev.hawser.Hawser;
+import dev.hawser.client.HawserClient;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -129,6 +131,13 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
 
     private static String format(ZonedDateTime time) {
         return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    /** Returns the cluster time that this stands for. */
+    public long timeIn(Hawser hawser) {
+        return timeOfDay == null
+                ? clusterTime
+                : Futures.await(((HawserClient) hawser).feeds().timeAt(timeOfDay));
     }
 
     @Override

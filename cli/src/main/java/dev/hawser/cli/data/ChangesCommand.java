@@ -3,18 +3,12 @@ package dev.hawser.cli.data;
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
-import dev.hawser.FeedChange;
-import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
-import dev.hawser.kernel.values.Json;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,6 +56,9 @@ public final class ChangesCommand extends PrintingCommand {
             description = "Start after this position, and not after the one that the cluster keeps.")
     private @Nullable String after;
 
+    @Mixin
+    private final ValueFormat format = new ValueFormat();
+
     @Override
     public Integer call() {
         try (Hawser hawser = cluster.connect()) {
@@ -92,7 +89,7 @@ public final class ChangesCommand extends PrintingCommand {
         long dueNanos = System.nanoTime();
         while (true) {
             FeedBatch batch = feed.next();
-            batch.commits().forEach(commit -> out().print(toLine(commit)));
+            batch.commits().forEach(commit -> out().print(format.lineOf(commit)));
             // This flushes the lines, too.
             if (out().checkError()) {
                 return 1;
@@ -106,25 +103,5 @@ public final class ChangesCommand extends PrintingCommand {
                 return 0;
             }
         }
-    }
-
-    private static String toLine(FeedCommit commit) {
-        return "{\"position\":\"" + commit.position() + "\",\"id\":\"" + commit.id() + "\",\"time\":" + commit.time()
-                + ",\"timeOfDay\":\"" + commit.timeOfDay() + "\",\"identity\":" + Json.quote(commit.identity())
-                + ",\"label\":" + Json.quote(commit.label())
-                + ",\"changes\":" + toArray(commit.changes().stream().map(ChangesCommand::toJson))
-                + ",\"deletedShares\":"
-                + toArray(commit.deletedShares().stream().map(Json::quote)) + "}\n";
-    }
-
-    private static String toJson(FeedChange change) {
-        return "{\"share\":" + Json.quote(change.share()) + ",\"collection\":" + Json.quote(change.collection())
-                + ",\"kind\":\"" + change.kind().name().toLowerCase(Locale.ROOT) + "\",\"key\":"
-                + Json.quote(change.key())
-                + ",\"before\":" + change.beforeJson() + ",\"after\":" + change.afterJson() + "}";
-    }
-
-    private static String toArray(Stream<String> elements) {
-        return elements.collect(Collectors.joining(",", "[", "]"));
     }
 }

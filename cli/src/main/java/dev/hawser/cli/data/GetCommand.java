@@ -7,11 +7,13 @@ import dev.hawser.ShareInspector.Item;
 import dev.hawser.Snapshot;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.cli.common.TimeOption;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -33,15 +35,33 @@ public final class GetCommand extends PrintingCommand {
     @Parameters(index = "2", arity = "0..1", paramLabel = "KEY", description = "A key in that collection.")
     private @Nullable String key;
 
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            converter = TimeOption.Converter.class,
+            description = "Print what the share held at a past moment: " + TimeOption.FORMS + ".")
+    private @Nullable TimeOption at;
+
     @Override
     public Integer call() {
+        if (at != null && (share == null || share.contains("*"))) {
+            throw new IllegalArgumentException("--at takes the name of one share.");
+        }
         try (Hawser hawser = cluster.connect()) {
             if (share == null) {
                 hawser.list("").forEach(out()::println);
-            } else if (key != null) {
+            } else if (key != null && at == null) {
                 ShareInspector inspector = hawser.remote(share).inspector();
                 String json = hawser.fetch(context -> objectIn(inspector, context));
                 out().println(json);
+            } else if (at != null) {
+                Snapshot past = hawser.snapshotAt(at.timeIn(hawser), share);
+                if (!past.holds(share)) {
+                    throw new IllegalArgumentException(
+                            share
+                                    + " has been deleted since then, and its objects with it. 'hawser history' has its changes, and 'hawser restore --shares' gets it from a backup.");
+                }
+                print(past.share(share).inspector(), past);
             } else {
                 ShareInspector inspector = hawser.open(share).inspector();
                 print(inspector, hawser.snapshot());

@@ -231,6 +231,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(consumers.request(), consumers);
         } else if (message instanceof ToProcess.Present present) {
             requests.onReply(present.request(), present);
+        } else if (message instanceof ToProcess.TimeFound found) {
+            requests.onReply(found.request(), found);
         } else if (message instanceof ToProcess.FeedPage page) {
             requests.onReply(page.request(), page);
         } else if (message instanceof ToProcess.NotRetained lost) {

@@ -2,11 +2,13 @@ package dev.hawser.client;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
+import dev.hawser.FeedCommit;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.Lease;
 import dev.hawser.Match;
+import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
 import dev.hawser.ReadContext;
@@ -26,6 +28,8 @@ import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
+import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.client.feed.Rewind;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
@@ -33,6 +37,7 @@ import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +49,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The one implementation of {@link Hawser}: it carries calls from the application's threads to an {@link Engine}. */
@@ -181,6 +187,21 @@ public final class HawserClient implements Hawser {
     @Override
     public Feed feed(String consumer, String pattern, Feed.Start start) {
         return await(() -> feeds.open(consumer, pattern, start));
+    }
+
+    @Override
+    public Stream<FeedCommit> history(HistoryQuery query) {
+        return HistorySearch.run(feeds, query);
+    }
+
+    @Override
+    public Snapshot snapshotAt(Instant timeOfDay, String pattern) {
+        return snapshotAt(await(() -> feeds.timeAt(timeOfDay)), pattern);
+    }
+
+    @Override
+    public Snapshot snapshotAt(long time, String pattern) {
+        return await(() -> Rewind.to(time, pattern, this, engine.completions::execute));
     }
 
     @Override

@@ -2,10 +2,12 @@ package dev.hawser.opentelemetry;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
+import dev.hawser.FeedCommit;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.Lease;
 import dev.hawser.Match;
+import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
@@ -20,11 +22,13 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.Watcher;
 import io.opentelemetry.api.trace.Tracer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Traces the two methods that all transactions go through, and passes everything else on. */
@@ -122,6 +126,21 @@ final class TracedHawser implements Hawser {
     @Override
     public Feed feed(String consumer, String pattern, Feed.Start start) {
         return hawser.feed(consumer, pattern, start);
+    }
+
+    @Override
+    public Stream<FeedCommit> history(HistoryQuery query) {
+        return hawser.history(query);
+    }
+
+    @Override
+    public Snapshot snapshotAt(Instant timeOfDay, String pattern) {
+        return hawser.snapshotAt(timeOfDay, pattern);
+    }
+
+    @Override
+    public Snapshot snapshotAt(long time, String pattern) {
+        return hawser.snapshotAt(time, pattern);
     }
 
     @Override

@@ -22,11 +22,6 @@ public record Increment(
         boolean listsAll,
         List<Integer> gone,
         Slice records) {
-    /** Returns the latest cluster time of which no commit comes after the position. */
-    public static long wholeTimeAt(HistoryPosition position) {
-        return position.isEndOfTime() ? position.time() : position.time() - 1;
-    }
-
     public void write(ByteWriter out) {
         through.write(out);
         out.writeSigned(wholeAtMicros)

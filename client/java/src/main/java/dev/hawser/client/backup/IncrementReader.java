@@ -41,7 +41,7 @@ public final class IncrementReader {
 
     /** If so, the caller should rest a moment before the next call, which costs every group an entry in its log. */
     public boolean isCaughtUp() {
-        return Increment.wholeTimeAt(position) >= caughtUpAt;
+        return position.wholeTime() >= caughtUpAt;
     }
 
     /** It may be called again once its future has completed, also if that has failed. */
@@ -66,7 +66,7 @@ public final class IncrementReader {
         position = page.through();
         long wholeAtMicros = 0;
         List<ListedShare> list = null;
-        while (!ahead.isEmpty() && ahead.element().present.latest() <= Increment.wholeTimeAt(position)) {
+        while (!ahead.isEmpty() && ahead.element().present.latest() <= position.wholeTime()) {
             Answered reached = ahead.remove();
             wholeAtMicros = reached.askedAtMicros;
             list = reached.hasList ? reached.present.shares() : list;

@@ -155,7 +155,7 @@ public final class RollingCopy {
     private Optional<String> rollForward(Increment increment) {
         long time = moment().latest();
         spool.add(increment, time);
-        isDone = Increment.wholeTimeAt(increment.through()) >= time;
+        isDone = increment.through().wholeTime() >= time;
         if (isDone) {
             spool.add(
                     new Increment(

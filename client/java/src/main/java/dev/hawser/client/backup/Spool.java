@@ -104,7 +104,7 @@ public final class Spool {
                 add(record, unknown);
             }
         }
-        if (Increment.wholeTimeAt(increment.through()) <= throughTime) {
+        if (increment.through().wholeTime() <= throughTime) {
             unknown.forEach((id, share) -> byId.put(id, new Spooled(share, 0)));
             increment
                     .gone()

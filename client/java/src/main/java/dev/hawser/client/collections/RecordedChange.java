@@ -27,6 +27,17 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
                         && new ListOrder(owner.prefix()).positions().contains(stored));
     }
 
+    /** Takes a key of any class, or its text. */
+    public boolean hasKey(Object wanted) {
+        return wanted instanceof String text ? text.equals(key()) : hasKey(wanted.getClass(), wanted);
+    }
+
+    private <K> boolean hasKey(Class<K> type, Object wanted) {
+        KeyClass<K> keys = KeyClass.of(type);
+        return keys.stored() == owner.kind().keyType()
+                && keys.store(owner, type.cast(wanted)).equals(stored);
+    }
+
     @Override
     public String collection() {
         return owner.name();

@@ -8,14 +8,17 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -25,6 +28,9 @@ import java.util.stream.IntStream;
 public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
+
+    /** A moment that lies less far in the future is taken for the present. */
+    static final long MAX_CLOCK_ERROR_MICROS = Micros.ofSeconds(60);
 
     /** Sends a request, again in each new session, until it is answered or the deadline has passed. */
     public interface Asker {
@@ -85,17 +91,37 @@ public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster)
         return asker.ask(
                         number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES),
                         ToProcess.class)
-                .thenCompose(reply -> {
-                    if (reply instanceof ToProcess.NotRetained lost) {
-                        // Only this reply names the history, which a position needs.
-                        return ask(ToGateway.ListConsumers::new).<HistoryPage>thenApply(known -> {
-                            throw new NotRetainedException(
-                                    "The cluster's history does not reach back so far. See 'hawser status' for how much it keeps.",
-                                    new Positions(known.history()).format(HistoryPosition.after(lost.wholeAfter())));
-                        });
-                    }
-                    return CompletableFuture.completedFuture(((ToProcess.FeedPage) reply).page());
-                });
+                .thenCompose(this::requireRetained).thenApply(reply -> ((ToProcess.FeedPage) reply).page());
+    }
+
+    /** Finds the cluster time that has every commit that was stamped by a time of day. */
+    public CompletableFuture<Long> timeAt(Instant timeOfDay) {
+        long micros = Math.max(0, TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, timeOfDay)));
+        if (micros > loop.wallMicros() + MAX_CLOCK_ERROR_MICROS) {
+            throw new IllegalArgumentException(timeOfDay + " lies in the future.");
+        }
+        return findTime(micros).thenCompose(this::requireRetained).thenApply(reply -> ((ToProcess.TimeFound) reply).time());
+    }
+
+    /** Finds the time after which the history is whole. */
+    CompletableFuture<Long> oldestTime() {
+        return findTime(0).thenApply(reply -> reply instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0L);
+    }
+
+    private CompletableFuture<ToProcess> findTime(long timeOfDayMicros) {
+        return asker.ask(number -> new ToGateway.FindTime(number, timeOfDayMicros), ToProcess.class);
+    }
+
+    private CompletableFuture<ToProcess> requireRetained(ToProcess reply) {
+        if (!(reply instanceof ToProcess.NotRetained lost)) {
+            return CompletableFuture.completedFuture(reply);
+        }
+        // This reply names the history, which a position needs.
+        return ask(ToGateway.ListConsumers::new).thenApply(known -> {
+            throw new NotRetainedException(
+                    "The cluster's history does not reach back so far. 'hawser status' says how much it has.",
+                    new Positions(known.history()).format(HistoryPosition.after(lost.wholeAfter())));
+        });
     }
 
     CompletableFuture<ToProcess.Consumers> ask(IntFunction<ToGateway> message) {

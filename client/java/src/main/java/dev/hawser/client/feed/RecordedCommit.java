@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The records of one commit. */
 final class RecordedCommit implements FeedCommit {
@@ -35,6 +36,7 @@ final class RecordedCommit implements FeedCommit {
     private final Positions positions;
     private final HistoryRecord first;
     private final List<Part> parts = new ArrayList<>(1);
+    private Predicate<RecordedChange> isShown = change -> true;
 
     RecordedCommit(Positions positions, HistoryRecord first) {
         this.positions = positions;
@@ -43,6 +45,11 @@ final class RecordedCommit implements FeedCommit {
 
     void add(HistoryRecord record, Map<Integer, String> names) {
         parts.add(new Part(record, names));
+    }
+
+    RecordedCommit showingOnly(Predicate<RecordedChange> wanted) {
+        isShown = wanted;
+        return this;
     }
 
     HistoryPosition end() {
@@ -95,7 +102,7 @@ final class RecordedCommit implements FeedCommit {
             }
         });
         List<RecordedChange> shown = new ArrayList<>(changes.values());
-        shown.removeIf(RecordedChange::saysNothing);
+        shown.removeIf(change -> change.saysNothing() || !isShown.test(change));
         return Collections.unmodifiableList(shown);
     }
 

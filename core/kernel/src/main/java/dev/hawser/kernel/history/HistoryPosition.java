@@ -78,6 +78,11 @@ public record HistoryPosition(long time, TxId id, long part) implements Comparab
         return new TxId(time, isEndOfTime() ? UNKNOWN_COMMIT : hash, LAST_ID.birth());
     }
 
+    /** Returns the latest time of which no commit comes after this position. */
+    public long wholeTime() {
+        return isEndOfTime() ? time : time - 1;
+    }
+
     public boolean isAfter(HistoryPosition other) {
         return compareTo(other) > 0;
     }

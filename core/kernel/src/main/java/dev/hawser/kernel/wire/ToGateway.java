@@ -252,6 +252,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Asks for the cluster time that stands for a time of day. It is answered by {@code TimeFound} or {@code NotRetained}. */
+    record FindTime(int request, long timeOfDayMicros) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(86).writeVarint(request).writeVarint(timeOfDayMicros);
+        }
+    }
+
     /** Asks for the shares of a pattern, unless the directory still has the known version, and then for the groups' times. */
     record AskPresent(int request, String pattern, long knownVersion) implements ToGateway, FeedRequest {
         @Override
@@ -625,6 +633,7 @@ public sealed interface ToGateway extends Message {
             case 83 -> new ListConsumers(in.readInt());
             case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
             case 85 -> new AskPresent(in.readInt(), in.readString(), in.readVarint());
+            case 86 -> new FindTime(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };
     }

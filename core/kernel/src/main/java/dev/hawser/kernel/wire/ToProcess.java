@@ -478,6 +478,13 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    record TimeFound(int request, long time) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(84).writeVarint(request).writeVarint(time);
+        }
+    }
+
     record FeedPage(int request, HistoryPage page) implements ToProcess {
         @Override
         public void write(ByteWriter out) {
@@ -553,6 +560,7 @@ public sealed interface ToProcess extends Message {
             case 91 -> new Hits(in.readInt(), in.readList(Hit::read));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
+            case 84 -> new TimeFound(in.readInt(), in.readVarint());
             case 83 ->
                 new Present(
                         in.readInt(),

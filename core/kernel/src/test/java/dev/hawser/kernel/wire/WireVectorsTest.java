@@ -127,6 +127,7 @@ class WireVectorsTest {
         messages.put("listConsumers", new ToGateway.ListConsumers(2));
         messages.put("removeConsumer", new ToGateway.RemoveConsumer(2, "billing", 300));
         messages.put("askPresent", new ToGateway.AskPresent(2, "yard/*", 300));
+        messages.put("findTime", new ToGateway.FindTime(2, 300));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));
         messages.put("submitWithALabel", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300), "move"));
@@ -225,6 +226,7 @@ class WireVectorsTest {
         messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer), List.of(299L)));
         messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));
         messages.put("notRetained", new ToProcess.NotRetained(2, 300));
+        messages.put("timeFound", new ToProcess.TimeFound(2, 300));
         messages.put("present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200))));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));

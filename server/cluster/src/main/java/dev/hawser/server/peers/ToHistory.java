@@ -63,6 +63,18 @@ public sealed interface ToHistory extends Message {
         }
     }
 
+    /**
+     * Asks how far a group's time had come at a time of day. The answer is {@code Lacking}, or an empty {@code Page} that reaches so far. It
+     * reaches nowhere if the store has nothing later, and has not got to the present either.
+     */
+    record FindTime(int lane, long request, int group, long timeOfDayMicros, long present) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(20).writeVarint(lane).writeLong(request).writeVarint(group);
+            out.writeVarint(timeOfDayMicros).writeVarint(present);
+        }
+    }
+
     /** Asks another store for the first blocks that it has between two sequence numbers. */
     record AskBlocks(long request, int group, long after, long through, int maxBytes) implements ToHistory {
         @Override
@@ -165,6 +177,7 @@ public sealed interface ToHistory extends Message {
                         in.readList(Hit::read));
             case 5 -> new Blocks(in.readLong(), in.readSlice());
             case 6 -> new Consumers(in.readLong(), in.readVarint(), in.readVarint(), in.readList(ConsumerEntry::read));
+            case 20 -> new FindTime(in.readInt(), in.readLong(), in.readInt(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message about the history: " + kind);
         };
     }

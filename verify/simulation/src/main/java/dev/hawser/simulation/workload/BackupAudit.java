@@ -115,7 +115,7 @@ public final class BackupAudit {
         long lastTime = commits.isEmpty() ? 0 : commits.get(commits.size() - 1).time();
         follow();
         cluster.await(
-                () -> position != null && Increment.wholeTimeAt(position) >= lastTime,
+                () -> position != null && position.wholeTime() >= lastTime,
                 CATCH_UP_MICROS,
                 () -> "the backup catches up");
         stop();

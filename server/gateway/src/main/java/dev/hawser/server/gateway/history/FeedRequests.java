@@ -37,6 +37,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             fail(Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
         } else if (request instanceof ToGateway.ReadFeed read) {
             Pages.read(exchange, layout, read, answer);
+        } else if (request instanceof ToGateway.FindTime find) {
+            findTime(find, layout);
         } else if (request instanceof ToGateway.AskPresent ask) {
             listShares(ask);
         } else if (request instanceof ToGateway.OpenFeed open) {
@@ -180,6 +182,21 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                     "the consumer '%s' belongs to another identity. Use another name"
                             .formatted(found.get(0).name()));
         }
+    }
+
+    private void findTime(ToGateway.FindTime find, Layout layout) {
+        List<Integer> groups = layout.dataGroups();
+        Exchange.<ToHistory.Consumers>askEach(
+                groups,
+                (group, result) -> askLeader(group, NO_CONSUMER, null, result),
+                answer.after(all -> TimeFinder.find(
+                        exchange,
+                        layout,
+                        find,
+                        group -> groups.contains(group)
+                                ? all.get(groups.indexOf(group)).last()
+                                : Long.MAX_VALUE,
+                        answer)));
     }
 
     private void listShares(ToGateway.AskPresent ask) {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** Gets one group's next page, from one store after another. Any replica will do, since it has only what is committed. */
 final class GroupRead implements Exchange.Question {
@@ -22,6 +23,7 @@ final class GroupRead implements Exchange.Question {
     private final int group;
     private final Layout layout;
     private final Answer<ToHistory> answer;
+    private final LongFunction<ToHistory> question;
     private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
 
     /** The stores that lack the page, each with the time after which its history is whole. */
@@ -29,6 +31,25 @@ final class GroupRead implements Exchange.Question {
 
     /** The answer is a {@code Page} that reaches beyond the position, or else {@code Lacking}. */
     GroupRead(Exchange exchange, ToGateway.ReadFeed read, int group, Layout layout, Answer<ToHistory> answer) {
+        this(
+                exchange,
+                read,
+                group,
+                layout,
+                answer,
+                request -> new ToHistory.Read(
+                        exchange.routes.lane(), request, group, read.pattern(), read.after(), read.maxBytes()));
+    }
+
+    /** Asks another question, whose answers are like those of a read. */
+    GroupRead(
+            Exchange exchange,
+            ToGateway.ReadFeed read,
+            int group,
+            Layout layout,
+            Answer<ToHistory> answer,
+            LongFunction<ToHistory> question) {
+        this.question = question;
         this.exchange = exchange;
         this.read = read;
         this.group = group;
@@ -49,10 +70,7 @@ final class GroupRead implements Exchange.Question {
             unasked.removeAll(lacking.keySet());
             return exchange.routes.silence().tickMicros() / 10;
         }
-        exchange.courier.send(
-                ToHistory.ofStore(store),
-                new ToHistory.Read(
-                        exchange.routes.lane(), request, group, read.pattern(), read.after(), read.maxBytes()));
+        exchange.courier.send(ToHistory.ofStore(store), question.apply(request));
         return exchange.routes.silence().microsOf(PATIENCE_TICKS);
     }
 

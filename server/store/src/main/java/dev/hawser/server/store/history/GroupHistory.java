@@ -172,6 +172,11 @@ final class GroupHistory {
                 new TreeMap<>());
     }
 
+    @Nullable
+    Summary idleBatches() {
+        return idle;
+    }
+
     long endTime() {
         return afterEnd == null ? Long.MAX_VALUE : afterEnd.floor();
     }

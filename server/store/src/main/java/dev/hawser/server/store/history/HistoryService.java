@@ -310,6 +310,9 @@ public final class HistoryService {
     private void handle(int server, ToHistory message) throws IOException {
         if (message instanceof ToHistory.Read read) {
             answer(new Waiting(server, read, loop.nowMicros() + silence.repeatMicros()));
+        } else if (message instanceof ToHistory.FindTime find) {
+            GroupHistory history = historyOf(find.group());
+            send(ToHistory.ofLane(server, find.lane()), TimeSearch.answer(find, history, mayBeReplayed(history)));
         } else if (message instanceof ToHistory.AskBlocks ask) {
             Slice blocks =
                     historyOf(ask.group()).blocksIn(new GroupHistory.Hole(ask.after(), ask.through()), ask.maxBytes());

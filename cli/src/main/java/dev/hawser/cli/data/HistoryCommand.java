@@ -1,0 +1,113 @@
+package dev.hawser.cli.data;
+
+import dev.hawser.FeedChange;
+import dev.hawser.FeedCommit;
+import dev.hawser.Hawser;
+import dev.hawser.HistoryQuery;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.cli.common.TimeOption;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.kernel.values.Json;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "history",
+        header = "Print who has changed a share, a collection or a key, and when.",
+        description =
+                "Each line has the time of day, identity, label, share, collection, key, and the JSON before and after, with tabs between."
+                        + " The oldest comes first. The stores go through all their commits of the span, so --since makes it quicker.")
+public final class HistoryCommand extends PrintingCommand {
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Parameters(
+            index = "0",
+            paramLabel = "SHARE",
+            description = "A share, such as yard/A, or a pattern, such as 'yard/*'.")
+    private @Nullable String pattern;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "COLLECTION", description = "One of its collections.")
+    private @Nullable String collection;
+
+    @Parameters(index = "2", arity = "0..1", paramLabel = "KEY", description = "A key in that collection.")
+    private @Nullable String key;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            converter = TimeOption.Converter.class,
+            description = "Start after this moment: " + TimeOption.FORMS + ".")
+    private @Nullable TimeOption since;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            converter = TimeOption.Converter.class,
+            description = "End at this moment.")
+    private @Nullable TimeOption until;
+
+    @Option(names = "--json", description = "Print a line of JSON for each commit, as 'hawser changes' does.")
+    private boolean json;
+
+    @Mixin
+    private final ValueFormat format = new ValueFormat();
+
+    @Override
+    public Integer call() {
+        try (Hawser hawser = cluster.connect()) {
+            Feeds feeds = ((HawserClient) hawser).feeds();
+            var query = new HistoryQuery(Objects.requireNonNull(pattern), collection, key, null, null);
+            Iterator<FeedCommit> commits = HistorySearch.run(
+                            feeds,
+                            query,
+                            since == null ? null : since.timeIn(hawser),
+                            until == null ? null : until.timeIn(hawser))
+                    .iterator();
+            if (!commits.hasNext()) {
+                err().println("-- The history has no such change.");
+            }
+            while (!out().checkError() && commits.hasNext()) {
+                print(commits.next());
+            }
+            return out().checkError() ? 1 : 0;
+        }
+    }
+
+    private void print(FeedCommit commit) {
+        if (json) {
+            out().print(format.lineOf(commit));
+            return;
+        }
+        String stamp = commit.timeOfDay() + "\t" + cells(commit.identity(), commit.label());
+        for (FeedChange change : commit.changes()) {
+            String place = change.kind() == FeedChange.Kind.LIST_ORDER ? "place " : "";
+            out().print(stamp
+                    + cells(change.share(), change.collection(), change.key())
+                    + place
+                    + Objects.toString(format.before(change), "absent")
+                    + '\t'
+                    + place
+                    + Objects.toString(format.after(change), "deleted")
+                    + '\n');
+        }
+        commit.deletedShares().forEach(share -> out().print(stamp + cells(share, "", "", "") + "deleted\n"));
+    }
+
+    /** Writers choose these texts, and must not be able to forge a line with them. */
+    private static String cells(String... texts) {
+        return Stream.of(texts)
+                .map(text -> (text.chars().anyMatch(Character::isISOControl) ? Json.quote(text) : text) + '\t')
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,69 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.peers.ToHistory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the last time that a group had used when it first applied a batch with a later time of day than the one asked for. */
+final class TimeSearch {
+    private TimeSearch() {}
+
+    static ToHistory answer(ToHistory.FindTime find, GroupHistory history, boolean mayBeMended) throws IOException {
+        List<GroupHistory.Run> runs = history.runs();
+        ToHistory undecided = reaching(0, find, history);
+        ToHistory lacking = mayBeMended ? undecided : new ToHistory.Lacking(find.request(), history.wholeAfter());
+        if (runs.isEmpty()) {
+            return lacking;
+        }
+        GroupHistory.Run run = runs.get(runs.size() - 1);
+        Summary later = firstLater(run.segments(), find.timeOfDayMicros());
+        if (later == null && run.settled() < find.present()) {
+            return undecided;
+        } else if (later == null && !run.segments().isEmpty()) {
+            // Only idle batches follow the files.
+            return reaching(
+                    Math.max(
+                            1,
+                            run.segments()
+                                    .get(run.segments().size() - 1)
+                                    .summary()
+                                    .endTime()),
+                    find,
+                    history);
+        }
+        later = later == null ? history.idleBatches() : later;
+        // Of what came before the first block only the cluster time is known. If the block spans the moment by that, it
+        // is good enough.
+        boolean isRetained = later != null
+                && (later.after() > run.after()
+                        || run.floor() == 0
+                        || later.timeOfDayMicros() - find.timeOfDayMicros() < later.endTime() - later.floor());
+        return isRetained ? reaching(Math.max(1, Objects.requireNonNull(later).floor()), find, history) : lacking;
+    }
+
+    private static @Nullable Summary firstLater(List<Segment> segments, long timeOfDayMicros) throws IOException {
+        Predicate<Summary> isLater = summary -> summary.timeOfDayMicros() > timeOfDayMicros;
+        for (Segment segment : segments) {
+            for (Segment.Extent extent :
+                    isLater.test(segment.summary()) ? segment.extents() : List.<Segment.Extent>of()) {
+                if (isLater.test(extent.summary())) {
+                    return segment.read(extent).stream()
+                            .map(Block::summary)
+                            .filter(isLater)
+                            .findFirst()
+                            .orElseThrow();
+                }
+            }
+        }
+        return null;
+    }
+
+    private static ToHistory reaching(long time, ToHistory.FindTime find, GroupHistory history) {
+        return new ToHistory.Page(find.request(), 0, history.endTime(), HistoryPage.empty(HistoryPosition.after(time)));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.hawser.simulation.workload;
+
+import dev.hawser.FeedCommit;
+import dev.hawser.ShareUnavailableException;
+import dev.hawser.Snapshot;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.feed.Rewind;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.world.Dice;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes snapshots of the past through the faults. Each must be what the feed adds up to by its time. */
+public final class PastAudit {
+    private static final long PATIENCE_MICROS = Micros.ofSeconds(30);
+
+    private final SimulatedCluster cluster;
+    private final Dice dice;
+    private final List<Snapshot> taken = new ArrayList<>();
+    private @Nullable SimulatedClient client;
+
+    public PastAudit(SimulatedCluster cluster, Dice dice) {
+        this.cluster = cluster;
+        this.dice = dice;
+    }
+
+    /** Takes a snapshot now and then, until {@link #stop}. */
+    public void follow() {
+        client = cluster.newClient(0);
+        takeSoon(client);
+    }
+
+    public void stop() {
+        Objects.requireNonNull(client).process().kill();
+    }
+
+    private void takeSoon(SimulatedClient run) {
+        Runnable again = () -> takeSoon(run);
+        long agoMicros = dice.scaled(1, Micros.ofSeconds(20));
+        run.loop()
+                .schedule(
+                        dice.scaled(Micros.ofMillis(300), Micros.ofSeconds(5)),
+                        () -> FeedAudit.whenAnswered(
+                                run,
+                                run.hawser()
+                                        .feeds()
+                                        .present("*", 0)
+                                        .thenCompose(present -> Rewind.to(
+                                                Math.max(0, present.latest() - agoMicros),
+                                                "*",
+                                                run.hawser(),
+                                                run.loop()))
+                                        .thenApply(List::of)
+                                        .exceptionallyCompose(
+                                                failure -> failure.getCause() instanceof ShareUnavailableException
+                                                        ? CompletableFuture.completedFuture(List.of())
+                                                        : CompletableFuture.failedFuture(failure)),
+                                again,
+                                snapshots -> {
+                                    taken.addAll(snapshots);
+                                    again.run();
+                                }));
+    }
+
+    /** Takes all commits of a cluster that is well and quiet. */
+    public void judge(List<FeedCommit> commits) {
+        stop();
+        SimulatedClient run = cluster.newClient(0);
+        Instant now = Instant.EPOCH.plus(run.loop().wallMicros(), ChronoUnit.MICROS);
+        FeedCommit commit = commits.isEmpty() ? null : dice.pick(commits);
+        if (commit != null && commit.timeOfDay().isBefore(now)) {
+            long time = cluster.await(
+                    run.hawser().feeds().timeAt(commit.timeOfDay()), PATIENCE_MICROS, "a time of day is found");
+            taken.add(
+                    cluster.await(Rewind.to(time, "*", run.hawser(), run.loop()), PATIENCE_MICROS, "the past is read"));
+        }
+        run.process().kill();
+        taken.forEach(snapshot -> check((RawSnapshot) snapshot, commits));
+    }
+
+    private static void check(RawSnapshot snapshot, List<FeedCommit> commits) {
+        Set<String> unknown = new TreeSet<>(snapshot.unavailableShares());
+        Map<String, Pages> shares = new TreeMap<>();
+        for (String share : snapshot.shares()) {
+            if (snapshot.reader(share).base().doubts().isEmpty()) {
+                shares.put(share, snapshot.reader(share).pages());
+            } else {
+                unknown.add(share);
+            }
+        }
+        BackupAudit.requireSame("the past", shares, commits, snapshot.time(), share -> !unknown.contains(share));
+    }
+}
