@@ -27,6 +27,8 @@ import dev.hawser.cli.setup.InitCommand;
 import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.cli.setup.SecurityCommand;
 import dev.hawser.cli.setup.ServerCommand;
+import dev.hawser.cli.transfer.ExportCommand;
+import dev.hawser.cli.transfer.ImportCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
@@ -68,6 +70,8 @@ import picocli.CommandLine.ScopeType;
             ForceRejoinCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ExportCommand.class,
+            ImportCommand.class,
             RecoverCommand.class,
             GetCommand.class,
             WatchCommand.class,

@@ -125,7 +125,7 @@ public final class RestoreCommand extends PrintingCommand {
             NavigableMap<Integer, String> targets =
                     ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
             try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
-                long objects = new ShareRestorer(path, manifest, targets, hawser).restore();
+                long objects = ShareRestorer.restore(path, targets, hawser);
                 out().printf(
                                 "Restored %,d objects in %,d shares, as of %s.%n",
                                 objects, targets.size(), manifest.takenAt());

@@ -30,11 +30,6 @@ import java.util.stream.IntStream;
 
 /** Fills a new cluster from a backup. It can be interrupted and run again, and then skips what is already there. */
 public final class Restorer {
-    private static final int SHARES_AT_ONCE = 256;
-
-    /** The command and its gateway hold all of each share that is open. A larger share than this is filled alone. */
-    private static final long BYTES_AT_ONCE = 8 << 20;
-
     /** A smaller share weighs too little to be placed by its size. */
     private static final long SMALL_SHARE_BYTES = 4 << 10;
 
@@ -82,7 +77,7 @@ public final class Restorer {
         return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
-    static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
+    private static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
         long[] sizes = new long[manifest.shares().size()];
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
@@ -94,16 +89,6 @@ public final class Restorer {
         return sizes;
     }
 
-    /** Returns the end of the shares that are filled together, from this one on. */
-    static int endOfBatch(long[] sizes, int from) {
-        int to = from + 1;
-        long bytes = sizes[from];
-        while (to < Math.min(sizes.length, from + SHARES_AT_ONCE) && bytes + sizes[to] <= BYTES_AT_ONCE) {
-            bytes += sizes[to++];
-        }
-        return to;
-    }
-
     private void copy(Manifest manifest, long[] sizes, BackupFile file) throws IOException {
         List<String> hidden = IntStream.range(0, manifest.shares().size())
                 .mapToObj(i -> Provenance.restoringName(
@@ -113,7 +98,7 @@ public final class Restorer {
         placeLargeShares(manifest.shares(), sizes);
         Block block = file.nextBlock();
         for (int from = 0, to; from < hidden.size(); from = to) {
-            to = endOfBatch(sizes, from);
+            to = BulkWriter.endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
                 put(hidden.get(block.share()), block);
@@ -136,7 +121,7 @@ public final class Restorer {
             // An earlier run may have filled them.
             long[] theirSizes = alike.stream().mapToLong(share -> sizes[share]).toArray();
             for (int from = 0, to; from < alike.size(); from = to) {
-                to = endOfBatch(theirSizes, from);
+                to = BulkWriter.endOfBatch(theirSizes, from);
                 hawser.create(alike.subList(from, to).stream().map(names::get).toList())
                         .forEach(Share::close);
             }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +20,11 @@ import java.util.function.Consumer;
 
 /** Runs many large transactions, as many at once as the cluster takes. Each must be safe to repeat. */
 public final class BulkWriter {
+    private static final int SHARES_AT_ONCE = 256;
+
+    /** The command and its gateway hold all of each share that is open. A larger share than this is filled alone. */
+    private static final long BYTES_AT_ONCE = 8 << 20;
+
     private static final int MOST_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
 
@@ -27,6 +33,8 @@ public final class BulkWriter {
     private final Hawser hawser;
     private final String job;
     private final Deque<Call> inFlight = new ArrayDeque<>();
+    private final Deque<Map.Entry<Long, Runnable>> actions = new ArrayDeque<>();
+    private long submitted;
     private int mostInFlight = MOST_IN_FLIGHT;
 
     /** The job, such as "restore", labels the transactions and is named in errors. */
@@ -35,13 +43,38 @@ public final class BulkWriter {
         this.job = job;
     }
 
+    /** Returns the end of the shares that are filled together, from this one on. */
+    public static int endOfBatch(long[] sizes, int from) {
+        int to = from + 1;
+        long bytes = sizes[from];
+        while (to < Math.min(sizes.length, from + SHARES_AT_ONCE) && bytes + sizes[to] <= BYTES_AT_ONCE) {
+            bytes += sizes[to++];
+        }
+        return to;
+    }
+
     public void submit(Consumer<RawTransaction> body) {
         awaitInFlight(mostInFlight - 1);
         inFlight.add(start(body));
+        submitted++;
+        runDueActions();
+    }
+
+    /** Runs the action, on this thread, at some time after all transactions so far have committed. */
+    public void then(Runnable action) {
+        actions.add(Map.entry(submitted, action));
+        runDueActions();
+    }
+
+    private void runDueActions() {
+        while (!actions.isEmpty() && actions.element().getKey() <= submitted - inFlight.size()) {
+            actions.remove().getValue().run();
+        }
     }
 
     public void awaitAll() {
         awaitInFlight(0);
+        runDueActions();
     }
 
     private Call start(Consumer<RawTransaction> body) {

@@ -42,6 +42,9 @@ public final class GetCommand extends PrintingCommand {
             description = "Print what the share held at a past moment: " + TimeOption.FORMS + ".")
     private @Nullable TimeOption at;
 
+    @Mixin
+    private final ValueFormat format = new ValueFormat();
+
     @Override
     public Integer call() {
         if (at != null && (share == null || share.contains("*"))) {
@@ -50,10 +53,6 @@ public final class GetCommand extends PrintingCommand {
         try (Hawser hawser = cluster.connect()) {
             if (share == null) {
                 hawser.list("").forEach(out()::println);
-            } else if (key != null && at == null) {
-                ShareInspector inspector = hawser.remote(share).inspector();
-                String json = hawser.fetch(context -> objectIn(inspector, context));
-                out().println(json);
             } else if (at != null) {
                 Snapshot past = hawser.snapshotAt(at.timeIn(hawser), share);
                 if (!past.holds(share)) {
@@ -61,10 +60,13 @@ public final class GetCommand extends PrintingCommand {
                             share
                                     + " has been deleted since then, and its objects with it. 'hawser history' has its changes, and 'hawser restore --shares' gets it from a backup.");
                 }
-                print(past.share(share).inspector(), past);
+                print(format.inspectorOf(past.share(share)), past);
+            } else if (key != null) {
+                ShareInspector inspector = format.inspectorOf(hawser.remote(share));
+                String json = hawser.fetch(context -> objectIn(inspector, context));
+                out().println(json);
             } else {
-                ShareInspector inspector = hawser.open(share).inspector();
-                print(inspector, hawser.snapshot());
+                print(format.inspectorOf(hawser.open(share)), hawser.snapshot());
             }
             return 0;
         }
@@ -90,6 +92,10 @@ public final class GetCommand extends PrintingCommand {
     }
 
     private void print(ShareInspector inspector, Snapshot snapshot) {
+        if (key != null) {
+            out().println(objectIn(inspector, snapshot));
+            return;
+        }
         List<String> collections = collectionsIn(inspector, snapshot);
         for (String shown : collection == null ? collections : List.of(collection)) {
             inspector.items(snapshot, shown).forEach(item -> out().println(toLine(item)));

@@ -44,6 +44,7 @@ public final class Spool {
         final long copiedAt;
         final List<Supplier<Slice>> pieces = new ArrayList<>(0);
         ByteWriter buffer = new ByteWriter(0);
+        long bytes;
 
         Spooled(ListedShare share, long copiedAt) {
             this.share = share;
@@ -64,6 +65,7 @@ public final class Spool {
         void flush() {
             if (buffer.size() > 0) {
                 pieces.add(scratch.keep(new Slice(buffer.array(), 0, buffer.size())));
+                bytes += buffer.size();
                 bufferedBytes -= buffer.size();
                 buffer = new ByteWriter(0);
             }
@@ -147,6 +149,11 @@ public final class Spool {
                         next,
                         (earlier, later) -> earlier.isUnwritten() || !later.isUnwritten() ? later : earlier));
         return byName.values().stream().map(spooled -> spooled.share).toList();
+    }
+
+    /** Returns the size of all changes that the share has been given. */
+    public long bytesOf(ListedShare share) {
+        return flushed(share).bytes;
     }
 
     public Pages read(ListedShare share) {

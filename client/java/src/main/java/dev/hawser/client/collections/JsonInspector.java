@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,20 @@ import org.jspecify.annotations.Nullable;
 /** Reads a share by the rules of its keys alone. Collections of one name and different kinds are shown as one. */
 public final class JsonInspector implements ShareInspector {
     private final ShareIdentity share;
+    private final Function<byte[], String> format;
 
     public JsonInspector(ShareIdentity share) {
+        this(share, Json::ofObject);
+    }
+
+    private JsonInspector(ShareIdentity share, Function<byte[], String> format) {
+        this.format = format;
         this.share = share;
+    }
+
+    /** Returns an inspector that shows objects in another way. */
+    public ShareInspector showing(Function<byte[], String> otherFormat) {
+        return new JsonInspector(share, otherFormat);
     }
 
     @Override
@@ -152,18 +164,18 @@ public final class JsonInspector implements ShareInspector {
         }
     }
 
-    private static Item read(ShareReader reader, CollectionKey collection, Key key) {
+    private Item read(ShareReader reader, CollectionKey collection, Key key) {
         return show(collection, key, reader.get(key));
     }
 
-    private static Item show(CollectionKey collection, Key key, byte @Nullable [] object) {
+    private Item show(CollectionKey collection, Key key, byte @Nullable [] object) {
         return new Item(collection.name(), collection.textOf(key), object == null ? null : json(collection, object));
     }
 
-    private static String json(CollectionKey collection, byte[] object) {
+    private String json(CollectionKey collection, byte[] object) {
         if (collection.kind() == CollectionKind.COUNTER) {
             return String.valueOf(Counter.valueOf(object));
         }
-        return collection.kind().isSet() ? "true" : Json.ofObject(object);
+        return collection.kind().isSet() ? "true" : format.apply(object);
     }
 }

@@ -10,6 +10,7 @@ import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Json;
 import dev.hawser.kernel.values.Values;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One object before and after a commit of the history, read by the rules of its key alone. */
@@ -78,12 +79,12 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
 
     @Override
     public @Nullable String beforeJson() {
-        return json(was);
+        return json(was, Json::ofObject);
     }
 
     @Override
     public @Nullable String afterJson() {
-        return json(is);
+        return json(is, Json::ofObject);
     }
 
     private <V> @Nullable V decode(byte @Nullable [] object, Class<V> type) {
@@ -91,9 +92,10 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
         return value == null ? null : ObjectMapper.of(type).decode(share, stored, value);
     }
 
-    private @Nullable String json(byte @Nullable [] object) {
+    /** Shows one of its two objects. */
+    public @Nullable String json(byte @Nullable [] object, Function<byte[], String> format) {
         byte[] value = asValue(object);
-        return value == null ? null : Json.ofObject(value);
+        return value == null ? null : format.apply(value);
     }
 
     private byte @Nullable [] asValue(byte @Nullable [] object) {

@@ -115,10 +115,20 @@ public final class ListOrder {
 
     private void assign(Workspace workspace, Key element, long position) {
         if (prefix.length() + element.length() <= Key.MAX_BYTES) {
-            byte[] padded = Key.wrap(new byte[1]).plus(element.bytes()).bytes();
-            workspace.apply(new Change.Put(keyAt(position), Fields.of(ELEMENT_FIELD, padded)));
-            workspace.apply(new Change.Put(keyOf(element), Counter.holding(position)));
+            objectsFor(element, position).forEach(workspace::apply);
         }
+    }
+
+    /** Returns the two objects that put an element at an index, in a list that is written whole. */
+    public List<Change.Put> objectsAtIndex(Key element, long index) {
+        return objectsFor(element, MIDDLE + index * STEP);
+    }
+
+    private List<Change.Put> objectsFor(Key element, long position) {
+        byte[] padded = Key.wrap(new byte[1]).plus(element.bytes()).bytes();
+        return List.of(
+                new Change.Put(keyAt(position), Fields.of(ELEMENT_FIELD, padded)),
+                new Change.Put(keyOf(element), Counter.holding(position)));
     }
 
     private long positionBefore(Workspace workspace, long limit) {

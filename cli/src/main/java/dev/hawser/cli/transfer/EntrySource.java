@@ -1,0 +1,18 @@
+package dev.hawser.cli.transfer;
+
+import dev.hawser.server.json.JsonEntry;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A file's entries, which can be gone through more than once. */
+interface EntrySource {
+    /**
+     * An entry that has yet to be decoded, which any thread may do.
+     *
+     * @param entry throws an {@link IllegalArgumentException} that says what is wrong with the line
+     */
+    record Line(long number, int length, Supplier<JsonEntry> entry) {}
+
+    void forEach(Consumer<Line> action) throws IOException;
+}

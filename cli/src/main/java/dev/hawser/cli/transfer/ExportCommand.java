@@ -1,0 +1,88 @@
+package dev.hawser.cli.transfer;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.hawser.Hawser;
+import dev.hawser.cli.backup.Copies;
+import dev.hawser.cli.backup.ScratchFile;
+import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.server.json.JsonEntry;
+import dev.hawser.server.json.TypedJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        header = "Print some shares as lines of JSON that lose no type, for 'hawser import'.",
+        description =
+                "All are of one moment, which has every commit that was confirmed before the start. It needs room for the data in TMPDIR.")
+public final class ExportCommand extends PrintingCommand {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final int BYTES_AT_ONCE = 1 << 20;
+
+    @Mixin
+    private final ConnectOptions cluster = new ConnectOptions();
+
+    @Parameters(paramLabel = "PATTERN", description = "The shares, such as yard/A or 'yard/*'.")
+    private @Nullable String pattern;
+
+    private final List<Supplier<String>> lines = new ArrayList<>();
+    private int bytes;
+
+    @Override
+    public Integer call() {
+        String wanted = Objects.requireNonNull(pattern);
+        try (Hawser hawser = cluster.builder().deadline(PATIENCE).connect();
+                var scratch = new ScratchFile(ScratchFile.defaultFolder())) {
+            Spool spool = scratch.newSpool();
+            Copies.fill(spool, hawser, wanted, PATIENCE);
+            List<ListedShare> shares = spool.shares();
+            if (shares.isEmpty()) {
+                throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
+            }
+            var values = new TypedJson(new Generations(hawser, shares)::toShow);
+            for (ListedShare share : shares) {
+                Pages objects = spool.read(share);
+                if (objects.size() == 0) {
+                    lines.add(JsonNodeFactory.instance.objectNode().put("share", share.name())::toString);
+                }
+                InOrder.visit(objects, KeyRange.ORDINARY, (key, object) -> {
+                    lines.add(() ->
+                            JsonEntry.toJson(share.name(), key, object, values).toString());
+                    bytes += key.length() + object.length;
+                    if (bytes >= BYTES_AT_ONCE) {
+                        printLines();
+                    }
+                });
+            }
+            printLines();
+        } catch (IOException failure) {
+            throw new IllegalStateException("Cannot use a temporary file: " + failure, failure);
+        }
+        return 0;
+    }
+
+    private void printLines() {
+        lines.parallelStream()
+                .map(Supplier::get)
+                .toList()
+                .forEach(line -> out().append(line).append('\n'));
+        lines.clear();
+        bytes = 0;
+        if (out().checkError()) {
+            throw new IllegalStateException("The export is incomplete, as its output was closed or its disk is full.");
+        }
+    }
+}

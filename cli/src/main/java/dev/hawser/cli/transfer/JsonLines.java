@@ -1,0 +1,46 @@
+package dev.hawser.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.hawser.server.json.JsonEntry;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** A file with one JSON object on each line, as an export has. */
+record JsonLines(TextFile file) implements EntrySource {
+    static final ObjectReader JSON = new JsonMapper()
+            .reader()
+            .withFeatures(
+                    DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
+                    DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+
+    @Override
+    public void forEach(Consumer<EntrySource.Line> action) throws IOException {
+        try (BufferedReader in = file.open()) {
+            long number = 1;
+            for (String next = in.readLine(); next != null; next = in.readLine(), number++) {
+                String text = next;
+                file.requireText(number, text);
+                if (!text.isBlank()) {
+                    action.accept(new EntrySource.Line(number, text.length(), () -> parse(text)));
+                }
+            }
+        }
+    }
+
+    private static JsonEntry parse(String text) {
+        try {
+            return JsonEntry.of(JSON.readTree(text));
+        } catch (JsonProcessingException malformed) {
+            // The rest of the library's message is about its own settings.
+            String what = malformed.getOriginalMessage().split(": | \\(start marker| \\(bound as| for `", 2)[0];
+            String where = malformed.getLocation() == null
+                    ? ""
+                    : " at column " + malformed.getLocation().getColumnNr();
+            throw new IllegalArgumentException("each line must be one whole JSON object. " + what + where, malformed);
+        }
+    }
+}

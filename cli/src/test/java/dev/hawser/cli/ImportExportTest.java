@@ -1,0 +1,230 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Hawser;
+import dev.hawser.Ref;
+import dev.hawser.Share;
+import dev.hawser.ShareNotOpenException;
+import dev.hawser.SharedList;
+import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportExportTest {
+    sealed interface State permits Empty {}
+
+    record Empty() implements State {}
+
+    record Odd(String $instant) {}
+
+    record Box(
+            long big,
+            double ratio,
+            double nan,
+            BigDecimal duty,
+            Instant due,
+            Duration dwell,
+            UUID id,
+            List<byte[]> seals,
+            Map<Integer, Set<String>> holds,
+            State state,
+            Odd odd) {}
+
+    record Slot(Ref<String> box) {}
+
+    record Place(String row, int tier) {}
+
+    record Row(String slot, String zip, int kg, double temp, boolean reefer, Optional<String> note) {}
+
+    private static final TestCluster CLUSTER = TestCluster.start(1);
+
+    private final Path file;
+    private final Hawser hawser = CLUSTER.connect();
+
+    ImportExportTest(@TempDir Path folder) {
+        file = folder.resolve("slots");
+    }
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @Test
+    void anExportKeepsEveryTypeOrderAndReferenceInAnotherCluster() throws Exception {
+        byte[] stored;
+        try (var source = TestCluster.start(ClusterPlan.servers(1).groups(2))) {
+            Hawser old = source.connect();
+            // Its shares get other generations, and its queues later times.
+            old.admin("begin-restore", Json.write(Order.forBackup(1, Micros.of(Duration.ofDays(900)))));
+            old.admin("finish-restore", Json.write(Order.forBackup(1, 0)));
+            List<Share> shares = old.create(List.of("all/yard", "all/call", "all/gone", "all/empty"));
+            Share yard = shares.get(0);
+            old.run(tx -> {
+                yard.map("boxes", Box.class)
+                        .put(
+                                tx,
+                                "b",
+                                new Box(
+                                        Long.MAX_VALUE,
+                                        -0.0,
+                                        Double.NaN,
+                                        new BigDecimal("12.50"),
+                                        Instant.ofEpochSecond(-1, 7),
+                                        Duration.ofMillis(-1),
+                                        new UUID(1, 2),
+                                        List.of(new byte[] {1}),
+                                        Map.of(3, Set.of("海", "a\n")),
+                                        new Empty(),
+                                        new Odd("no")));
+                shares.get(1).map("boxes", String.class).put(tx, "b1", "loaded");
+                for (int i = 1; i <= 2; i++) {
+                    yard.map("slots", Place.class, Slot.class)
+                            .put(
+                                    tx,
+                                    new Place("A", i),
+                                    new Slot(shares.get(i)
+                                            .map("boxes", String.class)
+                                            .ref("b1")));
+                    yard.queue("jobs", String.class).append(tx, "job " + i);
+                    yard.list("plan", Integer.class).append(tx, "step " + (9 - i), i);
+                }
+                yard.set("seen", UUID.class).add(tx, new UUID(3, 4));
+                yard.counter("moves").add(tx, -5);
+            });
+            old.delete("all/gone");
+            old.create("all/gone");
+            stored = boxIn(old);
+            Files.writeString(
+                    file, hawser("export", "-c", source.addresses(), "all/*").succeeded());
+        }
+
+        assertThat(load().succeeded()).contains("10 objects into 4 shares");
+        load().succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), "all/*").succeeded())
+                .isEqualTo(Files.readString(file))
+                .doesNotContain("$object", "raw");
+        Share yard = hawser.open(List.of("all/yard", "all/call", "all/gone")).get(0);
+        hawser.run(tx -> {
+            yard.queue("jobs", String.class).append(tx, "job 3");
+            yard.list("plan", Integer.class).insertBefore(tx, "step 7", "new", 0);
+        });
+        Snapshot now = hawser.snapshot();
+        SharedMap<Place, Slot> slots = yard.map("slots", Place.class, Slot.class);
+        assertThat(boxIn(hawser)).isEqualTo(stored);
+        assertThat(slots.require(now, new Place("A", 1)).box().get(now)).isEqualTo("loaded");
+        assertThatThrownBy(() -> slots.require(now, new Place("A", 2)).box().get(now))
+                .isInstanceOf(ShareNotOpenException.class);
+        assertThat(yard.queue("jobs", String.class).values(now)).containsExactly("job 1", "job 2", "job 3");
+        assertThat(yard.list("plan", Integer.class).values(now)).containsExactly(1, 0, 2);
+        assertThat(hawser("get", "--typed", "-c", CLUSTER.addresses(), "all/yard")
+                        .succeeded())
+                .contains("{\"$decimal\":\"12.50\"}");
+    }
+
+    private static byte[] boxIn(Hawser hawser) {
+        return Objects.requireNonNull(
+                ((RawSnapshot) hawser.snapshot()).reader("all/yard").get(Key.of("boxes\1b")));
+    }
+
+    @Test
+    void aSecondImportAddsWhatIsMissingAndOverwritesOnlyIfTold() throws Exception {
+        Files.writeString(file, """
+                {"share":"again","collection":"slots","key":"a","value":"MSKU1"}
+                {"share":"again","collection":"slots","key":"b","value":"MSKU2"}
+                {"share":"again","collection":"tasks","kind":"list","key":"x","value":1}
+                """);
+        load().succeeded();
+        Share share = hawser.open("again");
+        SharedMap<String, String> slots = share.map("slots", String.class);
+        SharedList<Integer> tasks = share.list("tasks", Integer.class);
+        hawser.run(tx -> {
+            slots.delete(tx, "a");
+            slots.put(tx, "b", "newer");
+            tasks.insertBefore(tx, "x", "y", 2);
+        });
+
+        assertThat(load().failed()).contains("slots/b", "--overwrite");
+        assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("newer");
+        load("--keep-existing").succeeded();
+        assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("MSKU1", "newer");
+        assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(2, 1);
+        load("--overwrite").succeeded();
+        assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("MSKU1", "MSKU2");
+        assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "slot,zip,kg,temp,reefer,note\n01,007,21000,-18.5,true,\"Köln, \"\"A\"\"\"\n2,123,900,4,false,\n",
+                "\uFEFFsep=;\r\nYard, January;;;;;;\r\n;;;;;;\r\nslot;zip;kg;temp;reefer;note;\r\n01;007;21 000;-18,5;TRUE;\"Köln, \"\"A\"\"\";\r\n;;;;;;\r\n2;123;900;4;FALSE;;",
+                "slot\tzip\tkg\ttemp\treefer\tnote \r01\t007\t21,000.0\t-18.5\tTrue\tKöln, \"A\"\r2\t123\t900\t4\tFalse\t\r"
+            })
+    void tablesAreReadAsSpreadsheetsSaveThem(String table) throws Exception {
+        String share = "table/" + table.length();
+        Files.writeString(file, table, table.contains("\t") ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
+
+        load("--share", share).succeeded();
+
+        assertThat(hawser.open(share).map("slots", Row.class).entries(hawser.snapshot()))
+                .isEqualTo(Map.of(
+                        "01", new Row("01", "007", 21_000, -18.5, true, Optional.of("Köln, \"A\"")),
+                        "2", new Row("2", "123", 900, 4, false, Optional.empty())));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"share":"bad"}~~{"share":"bad","collection":"c"                                 | line 3: each line must be one whole JSON object
+            {"share":"bad"}~{"share":"bad","collection":"c","key":1,"value":{"$instant":"x"}} | line 2: 'x' is no instant
+            {"share":"bad"}~{"share":"bad","colection":"c","key":1,"value":2}                | line 2: "colection" does not belong
+            {"share":"bad"}~{"share":"bad*"}                                                 | line 2: the name 'bad*'
+            share,key,kg~bad,a,"1~"~bad,b,2~bad,c,n/a                                        | line 5: 'n/a' is no number
+            share;key;kg~bad;a;1~bad;b;1.234                                                 | line 3: '1.234' in the column 'kg' can be read in two ways
+            share,key,kg~bad,a,1~bad,b                                                       | line 3: it has 2 cells
+            share,key,kg~bad,a,1~bad,a,2                                                     | line 3: line 2 already has the key
+            share,key,kg~bad,a,1~bad,"b,2~bad,c,3                                            | line 3: a quoted cell
+            share,key,to~bad,a,Bonn~bad,b,Köln                                               | line 3: this is not text in UTF-8
+            """)
+    void aBadLineIsNamedAndNothingIsWritten(String lines, String error) throws IOException {
+        Files.writeString(file, lines.replace('~', '\n'), StandardCharsets.ISO_8859_1);
+
+        assertThat(load().failed()).contains(error);
+        assertThat(hawser.list("bad")).isEmpty();
+    }
+
+    private Ran load(String... options) {
+        return hawser(Stream.concat(Stream.of("import", "-c", CLUSTER.addresses(), file.toString()), Stream.of(options))
+                .toArray());
+    }
+}
