@@ -51,11 +51,10 @@ interface Objects {
 }
 
 /** Splits a page. Each reader stands before its record's stamp, which the changes follow. */
-export function* readRecords(records: Uint8Array): Generator<{ record: Reader; commit: string; time: number }> {
+export function* readRecords(records: Uint8Array): Generator<{ record: Reader; commit: string }> {
   for (const input = new Reader(records); input.hasMore;) {
     const record = new Reader(input.raw(input.raw(4).reduce((length, byte) => length * 256 + byte)));
-    const { commit } = readPosition(record);
-    yield { record, commit, time: timeOf(commit) };
+    yield { record, commit: readPosition(record).commit };
   }
 }
 

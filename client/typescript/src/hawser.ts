@@ -248,7 +248,7 @@ export class Hawser extends Handle {
   }
 
   /**
-   * Resolves to the shares of a pattern as they were. It opens them for a moment, which watchers see, and undoes the commits since. A share
+   * Resolves to the shares of a pattern as they were. It fetches them without opening them, and undoes the commits since. A share
    * that was created later is empty. One that has been deleted since is among the `unavailableShares`, and only a backup has its objects. It
    * rejects with a `NotRetainedError` if the history does not reach back so far.
    *
@@ -260,7 +260,7 @@ export class Hawser extends Handle {
 
   #pastOf(pattern: string): Past {
     requireSendable([pattern]);
-    return new Past(this, this.#engine.requests, this.#engine.connection, this.#deadlineMs, pattern);
+    return new Past(this.#engine.requests, this.#engine.connection, this.#deadlineMs, pattern);
   }
 
   /** Lists this identity's consumers, or for an admin all, by name. */

@@ -10,11 +10,10 @@ import {
   withoutGeneration,
 } from './feed-commit.js';
 import { Feed, nameOf } from './feed.js';
-import type { Hawser } from './hawser.js';
 import type { Key } from './kernel/keys.js';
-import { put, remove } from './kernel/tree.js';
-import { objectAfter } from './kernel/writes.js';
-import type { Share } from './share.js';
+import { Reader } from './kernel/reader.js';
+import { put, remove, type Tree } from './kernel/tree.js';
+import { applyChange, readChange } from './kernel/writes.js';
 import { ShareCopy } from './view/share-copy.js';
 import { ShareIdentity } from './view/share-identity.js';
 import { Snapshot } from './view/snapshot.js';
@@ -22,6 +21,8 @@ import { endOfTime, type HistoryPosition, LAST_PART, wholeTimeOf } from './wire/
 import type { Incoming } from './wire/to-process.js';
 
 const PAGE_BYTES = 1 << 20;
+const SHARES_AT_ONCE = 32;
+const END_OF_KEYS = '\xff';
 /** A moment that lies less far in the future is taken for the present. */
 const MAX_CLOCK_ERROR_MS = 60_000;
 
@@ -65,7 +66,6 @@ class PastSnapshot extends Snapshot {
 /** @internal Reads the history without a consumer. */
 export class Past {
   constructor(
-    private readonly hawser: Hawser,
     private readonly requests: Requests,
     private readonly connection: { readonly cluster: bigint },
     private readonly deadlineMs: number,
@@ -101,46 +101,45 @@ export class Past {
     }
   }
 
-  /**
-   * Starts from copies of the present. Each key that has changed since gets the object that its first later change found. The copies can also
-   * be a little older than the moment, and are then rolled forward.
-   */
+  /** Starts from copies of the present. Each key that has changed since gets the object that its first later change found. */
   async snapshotAt(moment: Date | number): Promise<Snapshot> {
-    const time = typeof moment === 'number' ? moment : await this.#timeAt(moment);
+    const asked = typeof moment === 'number' ? moment : await this.#timeAt(moment);
     const { shares, latest } = await this.#present();
-    if (!Number.isSafeInteger(time) || time < 0 || time > latest + 1000 * MAX_CLOCK_ERROR_MS) {
-      throw new RangeError(`${time} is no cluster time so far. For a time of day, pass a Date.`);
+    if (!Number.isSafeInteger(asked) || asked < 0 || asked > latest + 1000 * MAX_CLOCK_ERROR_MS) {
+      throw new RangeError(`${asked} is no cluster time so far. For a time of day, pass a Date.`);
     }
-    const deleted = new Set(shares.map(({ name }) => name));
-    const opened = await this.#open([...deleted]);
-    const view = this.hawser.snapshot();
-    for (const share of opened) share.close();
-    const byId = new Map<number, { copy: ShareCopy; objects: Map<Key, Uint8Array | undefined> }>();
-    for (const { name } of opened.filter((share) => !share.isDeleted)) {
-      const copy = view.copyOf(name);
-      byId.set(copy.id, { copy, objects: new Map() });
-      deleted.delete(name);
+    const time = Math.min(asked, latest);
+    const byId = new Map<number, ListedShare & { tree: Tree; undone: Set<Key> }>();
+    const deleted = new Set<string>();
+    for (let from = 0; from < shares.length; from += SHARES_AT_ONCE) {
+      const copying = shares.slice(from, from + SHARES_AT_ONCE).map(async (share) => {
+        try {
+          byId.set(share.id, { ...share, tree: await this.#copy(share, time), undone: new Set() });
+        } catch (failure) {
+          if (!(failure instanceof NoSuchShareError)) throw failure;
+          deleted.add(share.name);
+        }
+      });
+      await Promise.all(copying);
     }
 
     const present = (await this.#present()).latest;
-    for (let position = after(byId.size > 0 ? Math.min(time, view.time) : time); wholeTimeOf(position) < present;) {
+    for (let position = after(time); wholeTimeOf(position) < present;) {
       const page = this.#retained(
         await this.requests.ask(
           { kind: 'readFeed', pattern: this.pattern, after: position, maxBytes: PAGE_BYTES },
           this.deadlineMs,
         ),
       );
-      for (const { record, time: committedAt } of readRecords(page.records)) {
+      for (const { record } of readRecords(page.records)) {
         readStamp(record);
         for (const { id, change, before, deletesShare } of readChanges(record)) {
-          const objects = byId.get(id)?.objects;
-          if (committedAt <= time) {
-            if (deletesShare) byId.delete(id);
-            else objects?.set(change.key, objectAfter(change, before));
-          } else if (deletesShare) {
-            if (!objects) deleted.add(withoutGeneration(page.names.get(id)!));
-          } else if (!objects?.has(change.key)) {
-            objects?.set(change.key, before);
+          const share = byId.get(id);
+          if (deletesShare) {
+            if (!share) deleted.add(withoutGeneration(page.names.get(id)!));
+          } else if (share && !share.undone.has(change.key)) {
+            share.undone.add(change.key);
+            share.tree = before ? put(share.tree, change.key, before) : remove(share.tree, change.key);
           }
         }
       }
@@ -148,23 +147,26 @@ export class Past {
     }
 
     if (byId.size + deleted.size === 0 && !this.pattern.includes('*')) throw new NoSuchShareError(this.pattern);
-    const copies = Array.from(byId.values(), ({ copy, objects }) => {
-      let { tree } = copy;
-      for (const [key, object] of objects) tree = object ? put(tree, key, object) : remove(tree, key);
-      return new ShareCopy(copy.id, copy.identity, tree);
-    });
-    return new PastSnapshot(Math.min(time, present), present, copies, deleted);
+    const copies = shares
+      .flatMap(({ id }) => byId.get(id) ?? [])
+      .map(({ id, name, generation, tree }) => new ShareCopy(id, new ShareIdentity(name, generation), tree));
+    return new PastSnapshot(time, present, copies, deleted);
   }
 
-  async #open(names: string[]): Promise<Share[]> {
-    try {
-      return await this.hawser.open(names);
-    } catch (failure) {
-      if (!(failure instanceof NoSuchShareError)) throw failure;
-      // Unlike the first list, this one leaves out shares that are being deleted.
-      const staying = new Set(await this.hawser.list(this.pattern.split('*')[0]));
-      return this.#open(names.filter((name) => staying.has(name)));
+  /** Each piece is of a time of its own, which is at least the given one. */
+  async #copy({ name, generation }: ListedShare, time: number): Promise<Tree> {
+    let tree: Tree;
+    for (let from = ''; from < END_OF_KEYS;) {
+      const selection = { from, to: END_OF_KEYS, limit: Infinity, backwards: false };
+      const piece = await this.requests.ask(
+        { kind: 'fetch', share: name, generation, time, latest: false, selection },
+        this.deadlineMs,
+      );
+      if (piece.through < time) continue; // The gateway's clock had not got so far.
+      for (const input = new Reader(piece.objects); input.hasMore;) tree = applyChange(tree, readChange(input));
+      from = piece.range.to;
     }
+    return tree;
   }
 
   #present(): Promise<Incoming<'present'>> {

@@ -190,7 +190,7 @@ public interface Hawser extends AutoCloseable {
     Stream<FeedCommit> history(HistoryQuery query);
 
     /**
-     * Returns the shares of a pattern as they were at a time of day, by the servers' clocks. It opens them for a moment, which watchers see,
+     * Returns the shares of a pattern as they were at a time of day, by the servers' clocks. It fetches them without opening them,
      * and undoes the commits since. A share that was created later is empty. One that has been deleted since is among the {@linkplain
      * Snapshot#unavailableShares unavailable}, and only a backup has its objects. Blocks.
      *

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
         header = "Write all shares as of one moment to a file, or keep a continuous backup in a folder.",
         description =
                 "The cluster goes on working. The backup holds every commit that was confirmed before the command began."
-                        + " It takes the admin right, and for a while twice the backup's room on the disk.")
+                        + " It takes the admin right, and for a while a few times the backup's room on the disk.")
 public final class BackupCommand extends PrintingCommand {
     private static final Duration FOLLOWING_DEADLINE = Duration.ofMinutes(1);
 

@@ -1,18 +1,16 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.client.copy.PageCursor;
-import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -47,7 +45,7 @@ public final class BackupFile implements Closeable {
     }
 
     /** Writes a new file, which gets its name only once it is durable and has passed its check. */
-    static Manifest write(Path path, Manifest manifest, IntFunction<Pages> shares) throws IOException {
+    static Manifest write(Path path, Manifest manifest, IntFunction<Iterator<Change.Put>> shares) throws IOException {
         try (var out = new RecordWriter(path, MAGIC)) {
             out.write(manifest::write);
             for (int share = 0; share < manifest.shares().size(); share++) {
@@ -60,11 +58,11 @@ public final class BackupFile implements Closeable {
         return manifest;
     }
 
-    private static void writeShare(int share, Pages pages, RecordWriter out) throws IOException {
+    private static void writeShare(int share, Iterator<Change.Put> puts, RecordWriter out) throws IOException {
         List<Change.Put> objects = new ArrayList<>();
         int bytes = 0;
-        for (PageCursor cursor = pages.scan(KeyRange.ORDINARY); cursor.next(); ) {
-            var object = new Change.Put(cursor.key(), cursor.value());
+        while (puts.hasNext()) {
+            Change.Put object = puts.next();
             objects.add(object);
             bytes += object.key().length() + object.object().length;
             if (bytes >= BLOCK_BYTES) {

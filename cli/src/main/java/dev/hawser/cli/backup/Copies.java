@@ -16,28 +16,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 
-/** Takes copies of one moment, which need memory for only a few shares at a time. */
+/** Takes copies of one moment, which need no memory for the data. */
 public final class Copies {
     private static final Duration REST = Duration.ofMillis(20);
 
     private Copies() {}
 
-    /** Fills the spool with the shares of the pattern. It gives up once something has stood in the way for longer than the patience. */
+    /** Fills the spool with the shares of the pattern. The patience is for deletions that have begun. */
     public static RollingCopy fill(Spool spool, Hawser hawser, String pattern, Duration patience) {
-        var copy = new RollingCopy((HawserClient) hawser, pattern, spool, ForkJoinPool.commonPool());
-        long hinderedNanos = 0;
+        var copy = new RollingCopy(((HawserClient) hawser).feeds(), pattern, spool, ForkJoinPool.commonPool());
+        Duration left = patience;
         while (!copy.isDone()) {
-            long startNanos = System.nanoTime();
-            Optional<String> obstacle = Futures.await(copy.step());
-            if (obstacle.isPresent()) {
-                LockSupport.parkNanos(REST.toNanos());
-                hinderedNanos += System.nanoTime() - startNanos;
-                if (hinderedNanos > patience.toNanos()) {
-                    throw new IllegalStateException(
-                            "No copy was taken, because " + obstacle.get() + ". See 'hawser status'.");
+            Optional<ListedShare> dying = Futures.await(copy.step());
+            if (dying.isPresent()) {
+                if (left.isNegative()) {
+                    throw new IllegalStateException("No copy was taken, because the deletion of the share "
+                            + dying.get().name() + " has not finished. See 'hawser status'.");
                 }
+                LockSupport.parkNanos(REST.toNanos());
+                left = left.minus(REST);
             }
         }
         return copy;
@@ -54,17 +54,19 @@ public final class Copies {
 
     static Manifest write(Spool spool, long cluster, long time, Instant timeOfDay, Path path) throws IOException {
         List<ListedShare> shares = spool.shares();
+        var objects = new LongAdder();
+        shares.forEach(share -> spool.objectsOf(share).forEachRemaining(put -> objects.increment()));
         // A restore that is run again must find the same id for the same moment.
         var manifest = new Manifest(
                 new SplittableRandom(cluster + time).nextLong() | 1,
                 time,
                 timeOfDay,
                 shares.stream().map(ListedShare::name).toList(),
-                shares.stream().mapToLong(share -> spool.read(share).size()).sum(),
+                objects.sum(),
                 shares.stream().map(ListedShare::generation).toList(),
                 cluster,
                 shares.stream().map(ListedShare::id).toList());
-        return BackupFile.write(path, manifest, share -> spool.read(shares.get(share)));
+        return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
     /** Tells whether any store keeps history. This takes the admin right. */

@@ -3,9 +3,12 @@ package dev.hawser.cli.backup;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Snapshot;
+import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.admin.ShareListing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -167,7 +170,12 @@ public final class Cut {
     }
 
     public Manifest writeTo(Path path) throws IOException {
-        return BackupFile.write(path, manifest, shares::get);
+        return BackupFile.write(path, manifest, share -> {
+            PageCursor cursor = shares.get(share).scan(KeyRange.ORDINARY);
+            return Stream.iterate(cursor, PageCursor::next, same -> same)
+                    .map(at -> new Change.Put(at.key(), at.value()))
+                    .iterator();
+        });
     }
 
     private static void openMissing(Hawser hawser, ShareListing listing) {

@@ -119,12 +119,10 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             Manifest manifest = file.manifest();
             List<Consumer<Change>> copies = new ArrayList<>();
             for (int i = 0; i < manifest.shares().size(); i++) {
-                copies.add(spool.addCopy(
-                        new ListedShare(
-                                manifest.ids().get(i),
-                                manifest.shares().get(i),
-                                manifest.generations().get(i)),
-                        manifest.time()));
+                copies.add(spool.addCopy(new ListedShare(
+                        manifest.ids().get(i),
+                        manifest.shares().get(i),
+                        manifest.generations().get(i))));
             }
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 block.objects().forEach(copies.get(block.share()));

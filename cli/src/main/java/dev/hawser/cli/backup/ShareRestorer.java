@@ -96,7 +96,7 @@ final class ShareRestorer {
     private static long fill(Spool spool, BackupFile file, Map<Integer, String> targets, boolean isSameCluster)
             throws IOException {
         Map<Integer, Consumer<Change>> shares = new HashMap<>();
-        targets.forEach((share, name) -> shares.put(share, spool.addCopy(new ListedShare(share, name, 0), 0)));
+        targets.forEach((share, name) -> shares.put(share, spool.addCopy(new ListedShare(share, name, 0))));
         long objects = 0;
         for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
             Consumer<Change> share = shares.get(block.share());

@@ -45,7 +45,7 @@ final class Staging {
 
         Staged(String name) {
             share = new ListedShare(shares.size(), name, 0);
-            changes = spool.addCopy(share, 0);
+            changes = spool.addCopy(share);
         }
 
         void put(Change.Put put) {

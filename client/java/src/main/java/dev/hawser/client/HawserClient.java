@@ -77,7 +77,8 @@ public final class HawserClient implements Hawser {
         this.mayBlock = mayBlock;
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
-        feeds = new Feeds(loop, engine.questions::ask, this::await, engine.connection::cluster);
+        feeds = new Feeds(
+                loop, engine.questions::ask, engine.questions::fetch, this::await, engine.connection::cluster);
         engine.inbox.post(engine.connection::start);
     }
 
@@ -201,7 +202,7 @@ public final class HawserClient implements Hawser {
 
     @Override
     public Snapshot snapshotAt(long time, String pattern) {
-        return await(() -> Rewind.to(time, pattern, this, engine.completions::execute));
+        return await(() -> Rewind.to(time, pattern, feeds, engine.completions::execute));
     }
 
     @Override

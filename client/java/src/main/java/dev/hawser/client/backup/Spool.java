@@ -9,20 +9,19 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/**
- * Shares that are being put together from copies and increments. It only sorts their changes by share, into scratch space. So it needs the
- * memory for one share, and only when that is read.
- */
+/** Shares that are being put together from copies and increments. It sorts their changes by share into scratch space, and applies them when a share is read. */
 public final class Spool {
     /** Room outside the heap. */
     public interface Scratch {
@@ -41,14 +40,12 @@ public final class Spool {
 
     private final class Spooled {
         final ListedShare share;
-        final long copiedAt;
         final List<Supplier<Slice>> pieces = new ArrayList<>(0);
         ByteWriter buffer = new ByteWriter(0);
         long bytes;
 
-        Spooled(ListedShare share, long copiedAt) {
+        Spooled(ListedShare share) {
             this.share = share;
-            this.copiedAt = copiedAt;
         }
 
         void add(Change change) {
@@ -83,18 +80,28 @@ public final class Spool {
         this.maxBufferedBytes = maxBufferedBytes;
     }
 
-    /** Begins a share with a copy that has the commits up to a time, and returns what takes the copy's objects. */
-    public Consumer<Change> addCopy(ListedShare share, long time) {
-        if (!isWanted.test(share.name())) {
-            return change -> {};
-        }
-        var spooled = new Spooled(share, time);
-        byId.put(share.id(), spooled);
-        return spooled::add;
+    /** Returns what takes the objects of a share's copy. */
+    public Consumer<Change> addCopy(ListedShare share) {
+        return isWanted.test(share.name())
+                ? byId.computeIfAbsent(share.id(), id -> new Spooled(share))::add
+                : change -> {};
     }
 
     /** Takes the commits up to a time. A share without a copy must have had no commit before the first increment. */
     public void add(Increment increment, long throughTime) {
+        add(increment, throughTime, HistoryRecord.Changes::change);
+    }
+
+    /** Does the same for commits that the copies may already have. It keeps each one's result, since an add must not be made twice. */
+    void addOverlapping(Increment increment, long throughTime) {
+        add(increment, throughTime, next -> {
+            Change change = next.change();
+            byte[] after = change.applyTo(next.before());
+            return after == null ? change : new Change.Put(change.key(), after);
+        });
+    }
+
+    private void add(Increment increment, long throughTime, Function<HistoryRecord.Changes, Change> toChange) {
         Map<Integer, ListedShare> unknown = new TreeMap<>();
         for (ListedShare share : increment.shares()) {
             if (!byId.containsKey(share.id()) && !deleted.contains(share.id()) && isWanted.test(share.name())) {
@@ -103,11 +110,11 @@ public final class Spool {
         }
         for (HistoryRecord record : HistoryRecord.readAll(increment.records())) {
             if (record.position().time() <= throughTime) {
-                add(record, unknown);
+                add(record, unknown, toChange);
             }
         }
         if (increment.through().wholeTime() <= throughTime) {
-            unknown.forEach((id, share) -> byId.put(id, new Spooled(share, 0)));
+            unknown.forEach((id, share) -> byId.put(id, new Spooled(share)));
             increment
                     .gone()
                     .forEach(id -> byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share));
@@ -117,19 +124,20 @@ public final class Spool {
         }
     }
 
-    private void add(HistoryRecord record, Map<Integer, ListedShare> unknown) {
+    private void add(
+            HistoryRecord record, Map<Integer, ListedShare> unknown, Function<HistoryRecord.Changes, Change> toChange) {
         for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
             ListedShare created = unknown.remove(next.share());
             if (created != null) {
-                byId.put(created.id(), new Spooled(created, 0));
+                byId.put(created.id(), new Spooled(created));
             }
             Spooled share = byId.get(next.share());
             if (share != null && next.deletesShare()) {
                 deleted.add(next.share());
                 byId.remove(next.share());
                 bufferedBytes -= share.buffer.size();
-            } else if (share != null && record.position().time() > share.copiedAt) {
-                share.add(next.change());
+            } else if (share != null) {
+                share.add(toChange.apply(next));
             }
         }
     }
@@ -156,6 +164,12 @@ public final class Spool {
         return flushed(share).bytes;
     }
 
+    /** Goes through a share in the order of its keys, and needs no memory for all of it. */
+    public Iterator<Change.Put> objectsOf(ListedShare share) {
+        return new MergedChanges(flushed(share).pieces, scratch, maxBufferedBytes / 4);
+    }
+
+    /** Returns all of a share, in memory. */
     public Pages read(ListedShare share) {
         var objects = new ContentsEditor(Pages.EMPTY, 0, Runnable::run);
         var changes = new ByteWriter();

@@ -5,6 +5,7 @@ import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
 import dev.hawser.NotRetainedException;
 import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.client.remote.Fetcher;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
@@ -24,8 +25,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Opens, lists and removes consumers. Any thread may call it. */
-public record Feeds(Loop loop, Asker asker, Waiter waiter, LongSupplier cluster) {
+/** Opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
+public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waiter, LongSupplier cluster) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,7 +60,7 @@ public final class BackupAudit {
         run.loop().schedule(dice.scaled(1_000, Micros.ofSeconds(3)), () -> {
             if (position == null) {
                 Spool spool = newSpool();
-                copy(run, new RollingCopy(run.hawser(), "*", spool, run.loop()), spool);
+                copy(run, new RollingCopy(run.hawser().feeds(), "*", spool, run.loop()), spool);
             } else {
                 followFrom(run, position);
             }
@@ -83,7 +84,7 @@ public final class BackupAudit {
 
     private void copy(SimulatedClient run, RollingCopy copy, Spool spool) {
         if (copy.isDone()) {
-            spool.shares().forEach(share -> base.put(share, spool.read(share)));
+            spool.shares().forEach(share -> base.put(share, objectsOf(share, spool)));
             baseTime = copy.moment().latest();
             position = HistoryPosition.after(baseTime);
             followFrom(run, position);
@@ -131,11 +132,17 @@ public final class BackupAudit {
 
     private void check(long time, List<FeedCommit> commits) {
         Spool spool = newSpool();
-        base.forEach((share, pages) -> forEachObject(pages, spool.addCopy(share, baseTime)));
+        base.forEach((share, pages) -> forEachObject(pages, spool.addCopy(share)));
         increments.forEach(increment -> spool.add(increment, time));
         Map<String, Pages> restored = new TreeMap<>();
-        spool.shares().forEach(share -> restored.put(share.name(), spool.read(share)));
+        spool.shares().forEach(share -> restored.put(share.name(), objectsOf(share, spool)));
         requireSame("the backup", restored, commits, time, share -> true);
+    }
+
+    private static Pages objectsOf(ListedShare share, Spool spool) {
+        List<Change> puts = new ArrayList<>();
+        spool.objectsOf(share).forEachRemaining(puts::add);
+        return Pages.EMPTY.with(puts);
     }
 
     /** Fails unless the shares hold just what the commits up to the time have left, in those that count. */
@@ -157,16 +164,18 @@ public final class BackupAudit {
                 apply(change, held);
             }
         }));
+        held.values().removeIf(Map::isEmpty);
         Violation.require(
                 held.equals(expected),
                 () -> "at %d %s has %s, but the feed adds up to %s".formatted(time, what, held, expected));
     }
 
     private static void apply(FeedChange change, Map<String, Map<String, String>> shares) {
+        boolean isCounterAtZero = change.kind() == FeedChange.Kind.COUNTER && Objects.equals(change.afterJson(), "0");
         shares.computeIfAbsent(change.share(), unused -> new TreeMap<>())
                 .compute(
                         change.kind() + " " + change.collection() + "/" + change.key(),
-                        (unused, before) -> change.afterJson());
+                        (unused, before) -> isCounterAtZero ? null : change.afterJson());
     }
 
     private static void forEachObject(Pages pages, Consumer<Change> action) {

@@ -1,7 +1,6 @@
 package dev.hawser.simulation.workload;
 
 import dev.hawser.FeedCommit;
-import dev.hawser.ShareUnavailableException;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.feed.Rewind;
@@ -16,10 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots of the past through the faults. Each must be what the feed adds up to by its time. */
@@ -60,16 +56,11 @@ public final class PastAudit {
                                         .thenCompose(present -> Rewind.to(
                                                 Math.max(0, present.latest() - agoMicros),
                                                 "*",
-                                                run.hawser(),
-                                                run.loop()))
-                                        .thenApply(List::of)
-                                        .exceptionallyCompose(
-                                                failure -> failure.getCause() instanceof ShareUnavailableException
-                                                        ? CompletableFuture.completedFuture(List.of())
-                                                        : CompletableFuture.failedFuture(failure)),
+                                                run.hawser().feeds(),
+                                                run.loop())),
                                 again,
-                                snapshots -> {
-                                    taken.addAll(snapshots);
+                                snapshot -> {
+                                    taken.add(snapshot);
                                     again.run();
                                 }));
     }
@@ -83,23 +74,22 @@ public final class PastAudit {
         if (commit != null && commit.timeOfDay().isBefore(now)) {
             long time = cluster.await(
                     run.hawser().feeds().timeAt(commit.timeOfDay()), PATIENCE_MICROS, "a time of day is found");
-            taken.add(
-                    cluster.await(Rewind.to(time, "*", run.hawser(), run.loop()), PATIENCE_MICROS, "the past is read"));
+            taken.add(cluster.await(
+                    Rewind.to(time, "*", run.hawser().feeds(), run.loop()), PATIENCE_MICROS, "the past is read"));
         }
         run.process().kill();
         taken.forEach(snapshot -> check((RawSnapshot) snapshot, commits));
     }
 
     private static void check(RawSnapshot snapshot, List<FeedCommit> commits) {
-        Set<String> unknown = new TreeSet<>(snapshot.unavailableShares());
         Map<String, Pages> shares = new TreeMap<>();
-        for (String share : snapshot.shares()) {
-            if (snapshot.reader(share).base().doubts().isEmpty()) {
-                shares.put(share, snapshot.reader(share).pages());
-            } else {
-                unknown.add(share);
-            }
-        }
-        BackupAudit.requireSame("the past", shares, commits, snapshot.time(), share -> !unknown.contains(share));
+        snapshot.shares()
+                .forEach(share -> shares.put(share, snapshot.reader(share).pages()));
+        BackupAudit.requireSame(
+                "the past",
+                shares,
+                commits,
+                snapshot.time(),
+                share -> !snapshot.unavailableShares().contains(share));
     }
 }
