@@ -260,7 +260,7 @@ export class Hawser extends Handle {
 
   #pastOf(pattern: string): Past {
     requireSendable([pattern]);
-    return new Past(this.#engine.requests, this.#engine.connection, this.#deadlineMs, pattern);
+    return new Past(this.#engine.requests, this.#deadlineMs, pattern);
   }
 
   /** Lists this identity's consumers, or for an admin all, by name. */

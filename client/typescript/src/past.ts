@@ -17,7 +17,7 @@ import { applyChange, readChange } from './kernel/writes.js';
 import { ShareCopy } from './view/share-copy.js';
 import { ShareIdentity } from './view/share-identity.js';
 import { Snapshot } from './view/snapshot.js';
-import { endOfTime, type HistoryPosition, LAST_PART, wholeTimeOf } from './wire/history.js';
+import { covers, endOfTime, type HistoryPosition, LAST_PART, type ListedShare } from './wire/history.js';
 import type { Incoming } from './wire/to-process.js';
 
 const PAGE_BYTES = 1 << 20;
@@ -67,22 +67,22 @@ class PastSnapshot extends Snapshot {
 export class Past {
   constructor(
     private readonly requests: Requests,
-    private readonly connection: { readonly cluster: bigint },
     private readonly deadlineMs: number,
     private readonly pattern: string,
   ) {}
 
   async *history({ collection, key, since, until }: HistoryQuery): AsyncGenerator<FeedCommit> {
     const { pattern } = this;
-    const { cluster, latest } = await this.#present();
+    const { history, latest } = await this.#present();
     const end = until ? Math.min(latest, await this.#timeAt(until)) : latest;
     const start = since ? await this.#timeAt(since) : await this.#oldestTime();
     if (start >= end) return;
     const consumers = [{ name: 'history', serial: 0, pattern, owner: 0n, identity: '', position: after(start) }];
-    const feed = new Feed(this.requests, this.connection, this.deadlineMs, {
+    const feed = new Feed(this.requests, this.deadlineMs, {
       kind: 'consumers',
       request: 0,
-      cluster,
+      history,
+      lagsMicros: [0],
       time: end,
       consumers,
     });
@@ -124,8 +124,8 @@ export class Past {
     }
 
     const present = (await this.#present()).latest;
-    for (let position = after(time); wholeTimeOf(position) < present;) {
-      const page = this.#retained(
+    for (let position = after(time); !covers(position.commit, present);) {
+      const page = await this.#retained(
         await this.requests.ask(
           { kind: 'readFeed', pattern: this.pattern, after: position, maxBytes: PAGE_BYTES },
           this.deadlineMs,
@@ -179,7 +179,8 @@ export class Past {
     }
     // A commit's time of day is rounded down to its millisecond, and that Date must still have the commit.
     const timeOfDayMicros = Math.max(0, moment.getTime() * 1000 + 999);
-    return this.#retained(await this.requests.ask({ kind: 'findTime', timeOfDayMicros }, this.deadlineMs)).time;
+    const reply = await this.requests.ask({ kind: 'findTime', timeOfDayMicros }, this.deadlineMs);
+    return (await this.#retained(reply)).time;
   }
 
   async #oldestTime(): Promise<number> {
@@ -187,8 +188,11 @@ export class Past {
     return reply.kind === 'notRetained' ? reply.wholeAfter : 0;
   }
 
-  #retained<Reply extends { kind: 'feedPage' | 'timeFound' }>(reply: Reply | Incoming<'notRetained'>): Reply {
+  async #retained<Reply extends { kind: 'feedPage' | 'timeFound' }>(
+    reply: Reply | Incoming<'notRetained'>,
+  ): Promise<Reply> {
     if (reply.kind !== 'notRetained') return reply;
-    throw new NotRetainedError(undefined, `${nameOf(this.connection.cluster)}-${endOfTime(reply.wholeAfter)}`);
+    const { history } = await this.#present();
+    throw new NotRetainedError(undefined, `${nameOf(history)}-${endOfTime(reply.wholeAfter)}`);
   }
 }

@@ -230,7 +230,7 @@ const toProcess: ToProcess[] = [
   {
     kind: 'present',
     request: 2,
-    cluster: -2n,
+    history: -2n,
     earliest: 200,
     latest: 300,
     version: 9n,

@@ -40,10 +40,6 @@ const field = (commit: string, index: number) => BigInt(`0x${commit.slice(16 * i
 
 export const timeOf = (commit: string): number => parseInt(commit.slice(0, 16), 16);
 
-/** Returns the latest time of which no commit comes after the position. */
-export const wholeTimeOf = ({ commit }: HistoryPosition): number =>
-  timeOf(commit) - (field(commit, 1) === field(LAST_ID, 0) ? 0 : 1);
-
 export const idOf = (commit: string) => ({
   birth: Number(field(commit, 1)),
   origin: field(commit, 2),

@@ -95,7 +95,7 @@ export type ToProcess =
   | {
       kind: 'present';
       request: number;
-      cluster: bigint;
+      history: bigint;
       earliest: number;
       latest: number;
       version: bigint;
@@ -198,7 +198,7 @@ function readMessage(input: Reader): ToProcess {
       return {
         kind: 'present',
         request: input.varint(),
-        cluster: input.i64(),
+        history: input.i64(),
         earliest: input.varint(),
         latest: input.varint(),
         version: input.bigVarint(),

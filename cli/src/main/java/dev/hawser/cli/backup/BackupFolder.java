@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * next numbers have the increments that follow it. No file is ever changed but by appending, and a new run begins a new log.
  *
  * <pre>
- * "HWBL" | format (4 bytes) | the cluster, and the position after which the log starts | increments
+ * "HWBL" | format (4 bytes) | the history's id, and the position after which the log starts | increments
  * </pre>
  */
 record BackupFolder(Path path) {
@@ -66,9 +66,9 @@ record BackupFolder(Path path) {
         }
     }
 
-    RecordWriter beginLog(int number, long cluster, HistoryPosition after) throws IOException {
+    RecordWriter beginLog(int number, long history, HistoryPosition after) throws IOException {
         var log = new RecordWriter(log(number), LOG_MAGIC);
-        log.write(out -> after.write(out.writeLong(cluster)));
+        log.write(out -> after.write(out.writeLong(history)));
         log.publish();
         return log;
     }
@@ -83,7 +83,7 @@ record BackupFolder(Path path) {
                 in.readHead(LOG_MAGIC);
                 HistoryPosition reached = position;
                 if (!in.read(head ->
-                        head.readLong() == manifest.cluster() && areAlike(HistoryPosition.read(head), reached))) {
+                        head.readLong() == manifest.history() && areAlike(HistoryPosition.read(head), reached))) {
                     return new End(
                             position, Objects.requireNonNullElse(fault, "something is missing before " + log(number)));
                 }

@@ -48,23 +48,23 @@ public final class Copies {
         try (var scratch = new ScratchFile(BackupFile.folderOf(path))) {
             Spool spool = scratch.newSpool();
             RollingCopy copy = fill(spool, hawser, "*", patience);
-            return write(spool, copy.moment().cluster(), copy.moment().latest(), copy.timeOfDay(), path);
+            return write(spool, copy.moment().history(), copy.moment().latest(), copy.timeOfDay(), path);
         }
     }
 
-    static Manifest write(Spool spool, long cluster, long time, Instant timeOfDay, Path path) throws IOException {
+    static Manifest write(Spool spool, long history, long time, Instant timeOfDay, Path path) throws IOException {
         List<ListedShare> shares = spool.shares();
         var objects = new LongAdder();
         shares.forEach(share -> spool.objectsOf(share).forEachRemaining(put -> objects.increment()));
         // A restore that is run again must find the same id for the same moment.
         var manifest = new Manifest(
-                new SplittableRandom(cluster + time).nextLong() | 1,
+                new SplittableRandom(history + time).nextLong() | 1,
                 time,
                 timeOfDay,
                 shares.stream().map(ListedShare::name).toList(),
                 objects.sum(),
                 shares.stream().map(ListedShare::generation).toList(),
-                cluster,
+                history,
                 shares.stream().map(ListedShare::id).toList());
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }

@@ -86,7 +86,7 @@ final class Follower {
 
     private void followUntilFailure() throws IOException {
         try {
-            follow(Futures.await(hawser.feeds().present("*", 0)).cluster());
+            follow(Futures.await(hawser.feeds().present("*", 0)).history());
         } catch (NotRetainedException lost) {
             report.accept(
                     "The cluster no longer has the commits that follow this backup. The moments until the next base cannot be restored.");
@@ -102,13 +102,12 @@ final class Follower {
         LockSupport.parkNanos(REST.toNanos());
     }
 
-    private void follow(long cluster) throws IOException {
+    private void follow(long history) throws IOException {
         int number =
                 Stream.concat(folder.bases().stream(), folder.logs().stream()).reduce(0, Math::max) + 1;
-        if (!folder.bases().isEmpty() && folder.manifest(folder.bases().last()).cluster() != cluster) {
-            throw new IllegalStateException(
-                    folder.path()
-                            + " holds the backup of another cluster. One that was restored or recovered needs a new folder too.");
+        if (!folder.bases().isEmpty() && folder.manifest(folder.bases().last()).history() != history) {
+            throw new IllegalStateException(folder.path()
+                    + " holds the backup of another cluster. One that was restored needs a new folder too.");
         }
         if (hasGap || folder.bases().isEmpty()) {
             reportBase(Copies.backUp(hawser, folder.base(number), patience));
@@ -127,7 +126,7 @@ final class Follower {
         var reader = new IncrementReader(hawser.feeds(), "*", position);
         for (; ; number++) {
             Increment first = Futures.await(reader.next());
-            try (RecordWriter log = folder.beginLog(number, cluster, position)) {
+            try (RecordWriter log = folder.beginLog(number, history, position)) {
                 if (merging.isDone() && position.wholeTime() == position.time()) {
                     mergeIfDue(number, position.time());
                 }
@@ -150,7 +149,8 @@ final class Follower {
                     || nowNanos - startNanos >= baseInterval().toNanos();
             if (isOver || reader.isCaughtUp() || nowNanos - syncedNanos >= SYNC_EVERY.toNanos()) {
                 log.sync();
-                syncedNanos = nowNanos;
+                // A slow sync must not make the next one due at once.
+                syncedNanos = System.nanoTime();
             }
             if (syncedNanos - acknowledgedNanos >= ACKNOWLEDGE_EVERY.toNanos()) {
                 progress.seekAfter(next.through().wholeTime());

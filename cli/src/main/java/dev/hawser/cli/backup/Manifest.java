@@ -13,8 +13,8 @@ import java.util.List;
  * @param time the cluster time of the cut: it holds exactly the commits up to then
  * @param takenAt when the cut was taken, by the clock of the machine that took it
  * @param generations for each share, what references to it hold beside its name
- * @param cluster the id of the cluster, or 0 if it is not known
- * @param ids for each share, what the history of that cluster calls it. There are none if the cluster is not known
+ * @param history the id of the cluster in which the history began, or 0 if it is not known
+ * @param ids for each share, what that history calls it. There are none if the history is not known
  */
 public record Manifest(
         long id,
@@ -23,7 +23,7 @@ public record Manifest(
         List<String> shares,
         long objects,
         List<Long> generations,
-        long cluster,
+        long history,
         List<Integer> ids) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
@@ -37,7 +37,7 @@ public record Manifest(
                 .writeStrings(shares)
                 .writeVarint(objects)
                 .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation))
-                .writeLong(cluster)
+                .writeLong(history)
                 .writeInts(ids);
     }
 

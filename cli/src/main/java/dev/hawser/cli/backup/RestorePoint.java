@@ -134,7 +134,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             if (end.position().wholeTime() < time) {
                 throw new IOException(folder.path() + " has lost a file while it was being read");
             }
-            return Copies.write(spool, manifest.cluster(), time, timeOfDay, path);
+            return Copies.write(spool, manifest.history(), time, timeOfDay, path);
         }
     }
 }

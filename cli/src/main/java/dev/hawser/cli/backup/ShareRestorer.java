@@ -66,11 +66,11 @@ final class ShareRestorer {
                 BackupFile file = BackupFile.open(path)) {
             Manifest manifest = file.manifest();
             Spool spool = scratch.newSpool();
-            long cluster = Futures.await(((HawserClient) hawser)
+            long history = Futures.await(((HawserClient) hawser)
                             .feeds()
                             .present(targets.firstEntry().getValue(), 0))
-                    .cluster();
-            long objects = fill(spool, file, targets, manifest.cluster() == cluster);
+                    .history();
+            long objects = fill(spool, file, targets, manifest.history() == history);
             var loader = new ShareLoader(hawser, "restore", spool, ShareLoader.OnConflict.REFUSE_OTHER_KEYS);
             Map<String, Long> generations = loader.createShares();
             Map<ShareIdentity, String> successors = new HashMap<>();

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 
 /** Makes an entry of a map from each row of a table. The columns are the fields of a record, and an empty cell is a field that is absent. */
 final class CsvEntries implements EntrySource {
+    private static final int ROWS_AT_ONCE = 1_000;
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum:?");
 
@@ -65,11 +66,26 @@ final class CsvEntries implements EntrySource {
         List<CsvColumn> used = columns.stream()
                 .filter(column -> fields.contains(column) || column.hasType())
                 .toList();
-        table.forEach(row -> used.forEach(column -> column.observe(row)));
+        observe(used);
         refusesTotals = !key.get(0).hasType();
         // A key is a name, even if it has only digits.
         key.stream().filter(column -> !column.hasType()).forEach(column -> column.setType("text"));
         used.forEach(column -> column.decide(file, options.decimalMark, table.isSeparatedByCommas()));
+    }
+
+    private void observe(List<CsvColumn> used) throws IOException {
+        List<CsvTable.Row> rows = new ArrayList<>();
+        Runnable observeRows = () -> {
+            used.parallelStream().forEach(column -> rows.forEach(column::observe));
+            rows.clear();
+        };
+        table.forEach(row -> {
+            rows.add(row);
+            if (rows.size() == ROWS_AT_ONCE) {
+                observeRows.run();
+            }
+        });
+        observeRows.run();
     }
 
     private void readHeader() throws IOException {

@@ -102,6 +102,7 @@ public final class ImportCommand extends PrintingCommand {
                 // An export that has failed leaves such a file.
                 throw new IllegalArgumentException(file.name() + " has nothing to import.");
             }
+            out().printf("The file has %,d objects, and no bad line.%n", entries);
             var loader = new ShareLoader(
                     hawser,
                     "import",

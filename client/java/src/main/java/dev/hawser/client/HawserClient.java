@@ -77,8 +77,7 @@ public final class HawserClient implements Hawser {
         this.mayBlock = mayBlock;
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
-        feeds = new Feeds(
-                loop, engine.questions::ask, engine.questions::fetch, this::await, engine.connection::cluster);
+        feeds = new Feeds(loop, engine.questions::ask, engine.questions::fetch, this::await);
         engine.inbox.post(engine.connection::start);
     }
 

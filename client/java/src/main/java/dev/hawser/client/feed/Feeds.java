@@ -4,8 +4,8 @@ import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
 import dev.hawser.NotRetainedException;
-import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.client.remote.Fetcher;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
@@ -21,12 +21,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
-public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waiter, LongSupplier cluster) {
+public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waiter) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
 
@@ -92,7 +91,8 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
         return asker.ask(
                         number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES),
                         ToProcess.class)
-                .thenCompose(this::requireRetained).thenApply(reply -> ((ToProcess.FeedPage) reply).page());
+                .thenCompose(this::requireRetained)
+                .thenApply(reply -> ((ToProcess.FeedPage) reply).page());
     }
 
     /** Finds the cluster time that has every commit that was stamped by a time of day. */
@@ -101,7 +101,9 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
         if (micros > loop.wallMicros() + MAX_CLOCK_ERROR_MICROS) {
             throw new IllegalArgumentException(timeOfDay + " lies in the future.");
         }
-        return findTime(micros).thenCompose(this::requireRetained).thenApply(reply -> ((ToProcess.TimeFound) reply).time());
+        return findTime(micros)
+                .thenCompose(this::requireRetained)
+                .thenApply(reply -> ((ToProcess.TimeFound) reply).time());
     }
 
     /** Finds the time after which the history is whole. */

@@ -7,6 +7,7 @@ import dev.hawser.HistoryQuery;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.wire.ToProcess;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -32,15 +33,16 @@ public final class HistorySearch {
 
     /** Goes by two cluster times, in place of the query's times of day. */
     public static Stream<FeedCommit> run(Feeds feeds, HistoryQuery query, @Nullable Long since, @Nullable Long until) {
-        long present =
-                feeds.waiter().await(() -> feeds.present(query.pattern(), 0)).latest();
-        long end = until == null ? present : Math.min(present, until);
+        ToProcess.Present present =
+                feeds.waiter().await(() -> feeds.present(query.pattern(), 0));
+        long end = until == null ? present.latest() : Math.min(present.latest(), until);
         long start = since == null ? feeds.waiter().await(feeds::oldestTime) : since;
         if (start >= end) {
             return Stream.empty();
         }
+        var consumer = new ConsumerEntry("history", 0, query.pattern(), 0, "", HistoryPosition.after(start));
         Feed feed = new FeedReader(
-                feeds, new ConsumerEntry("history", 0, query.pattern(), 0, "", HistoryPosition.after(start)), end);
+                feeds, new ToProcess.Consumers(0, present.history(), end, List.of(consumer), List.of(0L)));
         Set<String> sharesWithMatches = new HashSet<>(List.of(query.pattern()));
         return Stream.iterate(
                         Optional.of(feed.next()),

@@ -461,11 +461,11 @@ public sealed interface ToProcess extends Message {
      * @param latest nothing that was committed or deleted before the shares were listed has a later time
      * @param shares those that are being deleted too. There are none if the version is the known one
      */
-    record Present(int request, long cluster, long earliest, long latest, long version, List<ListedShare> shares)
+    record Present(int request, long history, long earliest, long latest, long version, List<ListedShare> shares)
             implements ToProcess {
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(83).writeVarint(request).writeLong(cluster);
+            out.writeByte(83).writeVarint(request).writeLong(history);
             out.writeVarint(earliest).writeVarint(latest).writeVarint(version).writeList(shares, ListedShare::write);
         }
     }

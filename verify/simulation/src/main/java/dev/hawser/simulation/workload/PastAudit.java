@@ -6,6 +6,7 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.client.feed.Rewind;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.world.Dice;
@@ -26,6 +27,7 @@ public final class PastAudit {
     private final Dice dice;
     private final List<Snapshot> taken = new ArrayList<>();
     private @Nullable SimulatedClient client;
+    private long firstTime = Long.MAX_VALUE;
 
     public PastAudit(SimulatedCluster cluster, Dice dice) {
         this.cluster = cluster;
@@ -54,7 +56,7 @@ public final class PastAudit {
                                         .feeds()
                                         .present("*", 0)
                                         .thenCompose(present -> Rewind.to(
-                                                Math.max(0, present.latest() - agoMicros),
+                                                timeBefore(present, agoMicros),
                                                 "*",
                                                 run.hawser().feeds(),
                                                 run.loop())),
@@ -63,6 +65,12 @@ public final class PastAudit {
                                     taken.add(snapshot);
                                     again.run();
                                 }));
+    }
+
+    /** A group's history may begin only with its second batch, so nothing is asked for from before the first answer. */
+    private long timeBefore(ToProcess.Present present, long agoMicros) {
+        firstTime = Math.min(firstTime, present.latest());
+        return Math.max(firstTime, present.latest() - agoMicros);
     }
 
     /** Takes all commits of a cluster that is well and quiet. */

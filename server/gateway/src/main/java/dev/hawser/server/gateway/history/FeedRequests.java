@@ -218,7 +218,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
                 answer.after(all -> answer.accept(new ToProcess.Present(
                         ask.request(),
-                        exchange.catalog.cluster(),
+                        exchange.catalog.lineage().history(),
                         all.stream().mapToLong(ToHistory.Consumers::last).min().orElseThrow(),
                         all.stream()
                                 .mapToLong(ToHistory.Consumers::highest)

@@ -2,6 +2,7 @@ package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.List;
@@ -37,13 +38,15 @@ final class TimeSearch {
                     history);
         }
         later = later == null ? history.idleBatches() : later;
-        // Of what came before the first block only the cluster time is known. If the block spans the moment by that, it
-        // is good enough.
         boolean isRetained = later != null
-                && (later.after() > run.after()
-                        || run.floor() == 0
-                        || later.timeOfDayMicros() - find.timeOfDayMicros() < later.endTime() - later.floor());
+                && (later.after() > run.after() || run.floor() == 0 || spans(later, find.timeOfDayMicros()));
         return isRetained ? reaching(Math.max(1, Objects.requireNonNull(later).floor()), find, history) : lacking;
+    }
+
+    /** Of a run's start only the cluster time is known, which tells how long the first block has lasted, unless a recovery has made it leap. */
+    private static boolean spans(Summary first, long timeOfDayMicros) {
+        long lastedMicros = first.endTime() - first.floor();
+        return first.timeOfDayMicros() - timeOfDayMicros < (lastedMicros < Lineage.LEAP_MICROS ? lastedMicros : 0);
     }
 
     private static @Nullable Summary firstLater(List<Segment> segments, long timeOfDayMicros) throws IOException {
@@ -64,6 +67,7 @@ final class TimeSearch {
     }
 
     private static ToHistory reaching(long time, ToHistory.FindTime find, GroupHistory history) {
-        return new ToHistory.Page(find.request(), 0, history.endTime(), HistoryPage.empty(HistoryPosition.after(time)));
+        return new ToHistory.Page(
+                find.request(), 0, history.endTime(), HistoryPage.empty(HistoryPosition.after(time)), List.of());
     }
 }
