@@ -2,11 +2,14 @@ package dev.hawser.cli;
 
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Hawser;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
+import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.TransactionAbortedException;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -97,6 +101,37 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void indexesAreRestoredEvenOverDuplicatesThatAreOlder() throws Exception {
+        record Box(String number) {}
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(1))) {
+            Hawser hawser = cluster.connect();
+            List<Share> yards = hawser.create(List.of("yard/1", "yard/2", "yard/3"));
+            hawser.run(tx -> yards.forEach(yard -> yard.map("slots", Box.class).put(tx, "a", new Box("MSKU1"))));
+            following(
+                    cluster,
+                    () -> hawser(
+                            "index",
+                            "create",
+                            "-c",
+                            cluster.addresses(),
+                            "--unique",
+                            "numbers",
+                            "yard/*",
+                            "slots",
+                            "number"));
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(3).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), folder).succeeded();
+
+            Hawser hawser = restored.connect();
+            SharedMap<String, Box> slots = hawser.open("yard/2").map("slots", Box.class);
+            assertThatThrownBy(() -> hawser.run(tx -> slots.put(tx, "b", new Box("MSKU1"))))
+                    .isInstanceOf(TransactionAbortedException.class);
+            assertThat(hawser.find("numbers", "MSKU1")).hasSize(3);
+        }
+    }
+
+    @Test
     void laterBasesComeFromTheFolderAndLetOldFilesGo() throws Exception {
         Set<Long> confirmed;
         try (var cluster = TestCluster.start(1);
@@ -118,15 +153,20 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void aDamagedLogIsNeverTakenForTheEnd() throws Exception {
+    void aDamagedLogIsNeverTakenForTheEndAndTheNextRunMendsIt() throws Exception {
         try (var cluster = TestCluster.start(1)) {
             following(cluster, () -> cluster.connect().create("yard"));
-        }
-        byte[] log = Files.readAllBytes(lastLog());
-        log[log.length - 1] ^= 1;
-        Files.write(lastLog(), log);
+            Path damaged = lastLog();
+            following(cluster, () -> cluster.connect().create("ship"));
+            byte[] log = Files.readAllBytes(damaged);
+            log[log.length - 1] ^= 1;
+            Files.write(damaged, log);
+            assertThat(hawser("restore", folder).failed()).contains("a checksum is wrong", "--at cluster:");
 
-        assertThat(hawser("restore", folder).failed()).contains("a checksum is wrong", "--at cluster:");
+            following(cluster, () -> {});
+
+            assertThat(hawser("restore", "--check", folder).succeeded()).contains("in 2 shares");
+        }
     }
 
     private static void stow(Hawser hawser, String yard, String call) throws OutcomeUnknownException {

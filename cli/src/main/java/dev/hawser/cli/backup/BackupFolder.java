@@ -1,6 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.history.HistoryPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +73,7 @@ record BackupFolder(Path path) {
     }
 
     /** Gives the visitor the increments from a base to the next, until it returns false. */
-    End readLogs(int base, Predicate<Increment> visitor) throws IOException {
+    End readLogs(int base, Predicate<LoggedIncrement> visitor) throws IOException {
         Manifest manifest = manifest(base);
         HistoryPosition position = HistoryPosition.after(manifest.time());
         String fault = null;
@@ -84,15 +83,16 @@ record BackupFolder(Path path) {
                 HistoryPosition reached = position;
                 if (!in.read(head ->
                         head.readLong() == manifest.history() && areAlike(HistoryPosition.read(head), reached))) {
-                    return new End(
-                            position, Objects.requireNonNullElse(fault, "something is missing before " + log(number)));
+                    // A later run may have read the missing part again.
+                    fault = Objects.requireNonNullElse(fault, "something is missing before " + log(number));
+                    continue;
                 }
                 // A run that was killed may have left half a record, and the next has gone on before that.
                 fault = null;
                 while (in.hasMore()) {
-                    Increment increment = in.read(Increment::read);
-                    position = increment.through();
-                    if (!visitor.test(increment)) {
+                    LoggedIncrement next = in.read(LoggedIncrement::read);
+                    position = next.increment().through();
+                    if (!visitor.test(next)) {
                         return new End(position, null);
                     }
                 }

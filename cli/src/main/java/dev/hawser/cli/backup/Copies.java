@@ -8,6 +8,7 @@ import dev.hawser.client.backup.Spool;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.IndexDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,11 +49,14 @@ public final class Copies {
         try (var scratch = new ScratchFile(BackupFile.folderOf(path))) {
             Spool spool = scratch.newSpool();
             RollingCopy copy = fill(spool, hawser, "*", patience);
-            return write(spool, copy.moment().history(), copy.moment().latest(), copy.timeOfDay(), path);
+            return write(
+                    spool, copy.moment().history(), copy.moment().latest(), copy.timeOfDay(), indexesIn(hawser), path);
         }
     }
 
-    static Manifest write(Spool spool, long history, long time, Instant timeOfDay, Path path) throws IOException {
+    static Manifest write(
+            Spool spool, long history, long time, Instant timeOfDay, List<IndexDefinition> indexes, Path path)
+            throws IOException {
         List<ListedShare> shares = spool.shares();
         var objects = new LongAdder();
         shares.forEach(share -> spool.objectsOf(share).forEachRemaining(put -> objects.increment()));
@@ -65,8 +69,14 @@ public final class Copies {
                 objects.sum(),
                 shares.stream().map(ListedShare::generation).toList(),
                 history,
-                shares.stream().map(ListedShare::id).toList());
+                shares.stream().map(ListedShare::id).toList(),
+                indexes);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
+    }
+
+    static List<IndexDefinition> indexesIn(Hawser hawser) {
+        return Json.read(hawser.admin("indexes", "{}"), IndexDefinition.Listing.class)
+                .indexes();
     }
 
     /** Tells whether any store keeps history. This takes the admin right. */

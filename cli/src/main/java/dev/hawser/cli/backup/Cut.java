@@ -10,6 +10,7 @@ import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.IndexDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -40,7 +41,7 @@ public final class Cut {
     private final Manifest manifest;
     private final List<Pages> shares;
 
-    private Cut(long time, List<ShareCopy> copies) {
+    private Cut(long time, List<ShareCopy> copies, List<IndexDefinition> indexes) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -48,7 +49,8 @@ public final class Cut {
                 Instant.now(),
                 copies.stream().map(ShareCopy::name).toList(),
                 shares.stream().mapToLong(Pages::size).sum(),
-                copies.stream().map(ShareCopy::generation).toList());
+                copies.stream().map(ShareCopy::generation).toList(),
+                indexes);
     }
 
     /**
@@ -123,7 +125,7 @@ public final class Cut {
                 obstacle = "the gateway has not reached the time of the last commit";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
-                return new Cut(snapshot.time(), copies);
+                return new Cut(snapshot.time(), copies, Copies.indexesIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

@@ -114,7 +114,11 @@ final class Follower {
             hasGap = false;
         }
         int base = folder.bases().last();
-        HistoryPosition position = folder.readLogs(base, increment -> true).position();
+        BackupFolder.End end = folder.readLogs(base, increment -> true);
+        if (end.fault() != null) {
+            report.accept("Reading some of the history again, because " + end.fault() + ".");
+        }
+        HistoryPosition position = end.position();
         // The cluster needs the consumer only to warn when the backup falls behind.
         String consumer = "backup/"
                 + HexFormat.of()
@@ -127,7 +131,7 @@ final class Follower {
         for (; ; number++) {
             Increment first = Futures.await(reader.next());
             try (RecordWriter log = folder.beginLog(number, history, position)) {
-                if (merging.isDone() && position.wholeTime() == position.time()) {
+                if (merging.isDone() && position.isEndOfTime()) {
                     mergeIfDue(number, position.time());
                 }
                 position = fill(log, first, reader, progress);
@@ -142,8 +146,12 @@ final class Follower {
         long syncedNanos = startNanos;
         long acknowledgedNanos = startNanos;
         long bytes = 0;
+        long version = 0;
         for (Increment next = first; ; next = Futures.await(reader.next())) {
-            bytes += log.write(next::write);
+            boolean listsIndexes = reader.reachedVersion() != version;
+            version = reader.reachedVersion();
+            bytes += log.write(new LoggedIncrement(
+                    next, listsIndexes, listsIndexes ? Copies.indexesIn(hawser) : List.of())::write);
             long nowNanos = System.nanoTime();
             boolean isOver = bytes >= LOG_BYTES
                     || nowNanos - startNanos >= baseInterval().toNanos();

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.server.directory.IndexDefinition;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -24,10 +25,18 @@ public record Manifest(
         long objects,
         List<Long> generations,
         long history,
-        List<Integer> ids) {
+        List<Integer> ids,
+        List<IndexDefinition> indexes) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
-    Manifest(long id, long time, Instant takenAt, List<String> shares, long objects, List<Long> generations) {
-        this(id, time, takenAt, shares, objects, generations, 0, List.of());
+    Manifest(
+            long id,
+            long time,
+            Instant takenAt,
+            List<String> shares,
+            long objects,
+            List<Long> generations,
+            List<IndexDefinition> indexes) {
+        this(id, time, takenAt, shares, objects, generations, 0, List.of(), indexes);
     }
 
     void write(ByteWriter out) {
@@ -38,7 +47,8 @@ public record Manifest(
                 .writeVarint(objects)
                 .writeList(generations, (Long generation, ByteWriter list) -> list.writeVarint(generation))
                 .writeLong(history)
-                .writeInts(ids);
+                .writeInts(ids)
+                .writeList(indexes, IndexDefinition::write);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -52,7 +62,7 @@ public record Manifest(
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
-                ? new Manifest(id, time, takenAt, shares, objects, generations)
+                ? new Manifest(id, time, takenAt, shares, objects, generations, List.of())
                 : new Manifest(
                         id,
                         time,
@@ -61,6 +71,7 @@ public record Manifest(
                         objects,
                         generations,
                         in.readLong(),
-                        in.readList(ByteReader::readInt));
+                        in.readList(ByteReader::readInt),
+                        in.readList(IndexDefinition::read));
     }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,8 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
                     ? manifest.time() <= time
                     : !manifest.takenAt().isAfter(timeOfDay)) {
                 var search = new Search(manifest, time, timeOfDay == null ? Long.MAX_VALUE : microsOf(timeOfDay));
-                String fault = folder.readLogs(base, search::take).fault();
+                String fault = folder.readLogs(base, logged -> search.take(logged.increment()))
+                        .fault();
                 if (at == null ? fault != null : !search.hasArrived) {
                     throw new IllegalStateException(
                             "%s reaches only as far as %s%s%s. To restore that moment, give --at cluster:%d."
@@ -127,14 +129,20 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 block.objects().forEach(copies.get(block.share()));
             }
-            BackupFolder.End end = folder.readLogs(base, increment -> {
+            var indexes = new AtomicReference<>(manifest.indexes());
+            BackupFolder.End end = folder.readLogs(base, next -> {
+                Increment increment = next.increment();
+                if (next.listsIndexes() && increment.through().wholeTime() <= time) {
+                    indexes.set(next.indexes());
+                }
                 spool.add(increment, time);
                 return increment.through().wholeTime() < time;
             });
             if (end.position().wholeTime() < time) {
                 throw new IOException(folder.path() + " has lost a file while it was being read");
             }
-            return Copies.write(spool, manifest.history(), time, timeOfDay, path);
+            return Copies.write(
+                    spool, manifest.history(), time, timeOfDay, Objects.requireNonNull(indexes.get()), path);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.backup.LargeShares.Placed;
 import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
@@ -11,6 +12,8 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.NamePatterns;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.shares.ShareObjects;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -37,6 +41,8 @@ public final class Restorer {
     private static final Duration PATIENCE_WITH_MOVES = Duration.ofSeconds(30);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REST_AFTER_DROPPING = Duration.ofSeconds(1);
+    private static final int MAX_TRIES_WITH_DUPLICATES = 10;
 
     /**
      * How far the new cluster's time starts above that which the old one would have reached by now. Queues are ordered by commit time, so it
@@ -50,12 +56,10 @@ public final class Restorer {
 
     private final Hawser hawser;
     private final String order;
-    private final BulkWriter writes;
 
     private Restorer(Hawser hawser, String order) {
         this.order = order;
         this.hawser = hawser;
-        writes = new BulkWriter(hawser, "restore");
     }
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
@@ -63,10 +67,9 @@ public final class Restorer {
         Manifest manifest = BackupFile.verify(path);
         long[] sizes = sizesOfShares(path, manifest);
         String order = Json.write(Order.forBackup(manifest.id(), startTimeFor(manifest)));
-        try (Hawser hawser = connect.get();
-                BackupFile file = BackupFile.open(path)) {
+        try (Hawser hawser = connect.get()) {
             hawser.admin("begin-restore", order);
-            new Restorer(hawser, order).copy(manifest, sizes, file);
+            new Restorer(hawser, order).copyWithIndexes(manifest, sizes, path);
             hawser.admin("finish-restore", order);
         }
         return manifest;
@@ -89,19 +92,47 @@ public final class Restorer {
         return sizes;
     }
 
+    /** Indexes come first, as a unique one decides where its shares go. But it may have to let duplicates in that are older than itself. */
+    private void copyWithIndexes(Manifest manifest, long[] sizes, Path path) throws IOException {
+        orderForEachIndex("create-index", manifest);
+        for (int tries = 1; ; tries++) {
+            try (BackupFile file = BackupFile.open(path)) {
+                copy(manifest, sizes, file);
+                break;
+            } catch (BulkWriter.DuplicateException older) {
+                if (tries == MAX_TRIES_WITH_DUPLICATES) {
+                    throw older;
+                }
+                if (tries == 1) {
+                    orderForEachIndex("drop-index", manifest);
+                }
+                LockSupport.parkNanos(REST_AFTER_DROPPING.toNanos());
+            }
+        }
+        orderForEachIndex("create-index", manifest);
+    }
+
+    private void orderForEachIndex(String command, Manifest manifest) {
+        for (IndexDefinition index : manifest.indexes()) {
+            hawser.admin("confirm-restore", order);
+            hawser.admin(command, Json.write(index));
+        }
+    }
+
     private void copy(Manifest manifest, long[] sizes, BackupFile file) throws IOException {
         List<String> hidden = IntStream.range(0, manifest.shares().size())
                 .mapToObj(i -> Provenance.restoringName(
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
         createLargestFirst(hidden, sizes);
-        placeLargeShares(manifest.shares(), sizes);
+        placeLargeShares(manifest.shares(), sizes, manifest.indexes());
+        var writes = new BulkWriter(hawser, "restore");
         Block block = file.nextBlock();
         for (int from = 0, to; from < hidden.size(); from = to) {
             to = BulkWriter.endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-                put(hidden.get(block.share()), block);
+                writes.submit(putting(hidden.get(block.share()), block));
             }
             writes.awaitAll();
             shares.forEach(Share::close);
@@ -129,7 +160,7 @@ public final class Restorer {
     }
 
     /** Equal numbers do not even out a few very large shares, and groups have servers in common. So those are moved while they are empty. */
-    private void placeLargeShares(List<String> names, long[] sizes) {
+    private void placeLargeShares(List<String> names, long[] sizes, List<IndexDefinition> indexes) {
         long bytesOfAll = Arrays.stream(sizes).sum();
         if (Arrays.stream(sizes).noneMatch(bytes -> LargeShares.isLarge(bytes, bytesOfAll))) {
             return;
@@ -149,6 +180,10 @@ public final class Restorer {
                 .toList();
         long version = 0;
         for (Placed move : LargeShares.moves(cluster, created)) {
+            if (indexes.stream()
+                    .anyMatch(index -> index.unique() && NamePatterns.matches(index.pattern(), move.name()))) {
+                continue;
+            }
             hawser.admin("confirm-restore", order);
             version = give("move", Json.write(Order.forMove(move.name(), move.group())));
         }
@@ -173,8 +208,8 @@ public final class Restorer {
         return Json.read(hawser.admin(command, arguments), Order.Done.class).directoryVersion();
     }
 
-    private void put(String share, Block block) {
-        writes.submit(tx -> {
+    private Consumer<RawTransaction> putting(String share, Block block) {
+        return tx -> {
             ShareWriter writer = tx.writer(share);
             // The read makes a late copy from an interrupted run lose, where it would else overwrite newer commits.
             writer.dependOn(block.range());
@@ -184,6 +219,6 @@ public final class Restorer {
                 hawser.admin("confirm-restore", order);
                 block.objects().forEach(writer::write);
             }
-        });
+        };
     }
 }

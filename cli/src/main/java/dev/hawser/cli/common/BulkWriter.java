@@ -1,5 +1,6 @@
 package dev.hawser.cli.common;
 
+import dev.hawser.AbortReason;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -27,6 +28,15 @@ public final class BulkWriter {
 
     private static final int MOST_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
+
+    /** Says that a unique index has refused a transaction. */
+    public static final class DuplicateException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        private DuplicateException(String message) {
+            super(message);
+        }
+    }
 
     private record Call(Consumer<RawTransaction> body, CompletableFuture<Outcome<Boolean>> outcome) {}
 
@@ -136,6 +146,11 @@ public final class BulkWriter {
                     ("The data does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
                                     + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.")
                             .formatted(job));
+        }
+        if (outcome instanceof Outcome.Aborted<Boolean> aborted && aborted.reason() == AbortReason.DUPLICATE) {
+            throw new DuplicateException(
+                    "A unique index has stopped the %s, as another entry would get the same value as %s. Mend that, and run it again."
+                            .formatted(job, Objects.toString(aborted.conflict(), "an earlier one")));
         }
         if (!(outcome instanceof Outcome.Committed)) {
             throw new IllegalStateException("The " + job + " was interrupted: " + outcome + ". Run it again to go on.");

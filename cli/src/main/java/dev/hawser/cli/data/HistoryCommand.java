@@ -75,7 +75,7 @@ public final class HistoryCommand extends PrintingCommand {
                             until == null ? null : until.timeIn(hawser))
                     .iterator();
             if (!commits.hasNext()) {
-                err().println("-- The history has no such change.");
+                err().println("-- The history has no such change, as far back as it reaches.");
             }
             while (!out().checkError() && commits.hasNext()) {
                 print(commits.next());

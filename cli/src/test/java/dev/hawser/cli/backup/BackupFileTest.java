@@ -44,8 +44,8 @@ class BackupFileTest {
     private void write(Block... blocks) throws IOException {
         Files.deleteIfExists(file);
         try (var out = new RecordWriter(file, BackupFile.MAGIC)) {
-            out.write(
-                    new Manifest(1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L))::write);
+            out.write(new Manifest(
+                    1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L), List.of())::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

@@ -68,7 +68,8 @@ class FormatsTest {
 
     @Test
     void inABackup() throws Exception {
-        var fingerprint = new Fingerprint().specimensOf("cli.backup.Manifest", "cli.backup.Block");
+        var fingerprint =
+                new Fingerprint().specimensOf("cli.backup.Manifest", "cli.backup.Block", "cli.backup.LoggedIncrement");
         assertUnchanged("backup", version("cli.backup.BackupFile", "FORMAT"), fingerprint);
     }
 

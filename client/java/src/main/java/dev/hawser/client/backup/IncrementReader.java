@@ -30,6 +30,7 @@ public final class IncrementReader {
 
     private HistoryPosition position;
     private long version;
+    private long reachedVersion;
     private long caughtUpAt;
     private @Nullable Set<Integer> listed;
 
@@ -42,6 +43,11 @@ public final class IncrementReader {
     /** If so, the caller should rest a moment before the next call, which costs every group an entry in its log. */
     public boolean isCaughtUp() {
         return position.wholeTime() >= caughtUpAt;
+    }
+
+    /** Returns the version of the directory as of the last increment, or 0 if that is not yet known. */
+    public long reachedVersion() {
+        return reachedVersion;
     }
 
     /** It may be called again once its future has completed, also if that has failed. */
@@ -69,6 +75,7 @@ public final class IncrementReader {
         while (!ahead.isEmpty() && ahead.element().present.latest() <= position.wholeTime()) {
             Answered reached = ahead.remove();
             wholeAtMicros = reached.askedAtMicros;
+            reachedVersion = reached.present.version();
             list = reached.hasList ? reached.present.shares() : list;
         }
         List<ListedShare> shares = new ArrayList<>(page.shares());

@@ -33,8 +33,7 @@ public final class HistorySearch {
 
     /** Goes by two cluster times, in place of the query's times of day. */
     public static Stream<FeedCommit> run(Feeds feeds, HistoryQuery query, @Nullable Long since, @Nullable Long until) {
-        ToProcess.Present present =
-                feeds.waiter().await(() -> feeds.present(query.pattern(), 0));
+        ToProcess.Present present = feeds.waiter().await(() -> feeds.present(query.pattern(), 0));
         long end = until == null ? present.latest() : Math.min(present.latest(), until);
         long start = since == null ? feeds.waiter().await(feeds::oldestTime) : since;
         if (start >= end) {

@@ -45,7 +45,7 @@ public record IndexDefinition(String name, String pattern, String map, String fi
         }
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.writeString(name)
                 .writeString(pattern)
                 .writeString(map)
@@ -53,7 +53,7 @@ public record IndexDefinition(String name, String pattern, String map, String fi
                 .writeBoolean(unique);
     }
 
-    static IndexDefinition read(ByteReader in) {
+    public static IndexDefinition read(ByteReader in) {
         return new IndexDefinition(
                 in.readString(), in.readString(), in.readString(), in.readString(), in.readBoolean());
     }
