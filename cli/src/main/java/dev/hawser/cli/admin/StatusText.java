@@ -40,6 +40,7 @@ final class StatusText {
         return text.toString()
                 + servers(status)
                 + groups(status)
+                + splits(status)
                 + movingShares(status)
                 + steps(status)
                 + inDoubt(status)
@@ -58,6 +59,11 @@ final class StatusText {
                 .toList();
         if (status.problems().isEmpty() && status.merge() != null) {
             return describe(status.merge());
+        }
+        if (status.problems().isEmpty()
+                && !status.splits().isEmpty()
+                && status.splits().get(0).sharesLeft() > 0) {
+            return "group " + status.splits().get(0).from() + " is being split.";
         }
         if (status.problems().isEmpty() && !status.movingShares().isEmpty()) {
             return "shares "
@@ -153,6 +159,14 @@ final class StatusText {
         status.movingShares()
                 .forEach(move -> table.add(
                         move.share(), move.from(), move.to() + (move.callingOff() ? " (being called off)" : "")));
+        return table;
+    }
+
+    private static Table splits(ClusterStatus status) {
+        var table = new Table("SPLIT GROUP", "INTO", "SHARES", "LEFT TO MOVE", "BECAUSE");
+        status.splits()
+                .forEach(split ->
+                        table.add(split.from(), split.to(), split.shares(), split.sharesLeft(), split.reason()));
         return table;
     }
 

@@ -175,6 +175,7 @@ class LargeSharesTest {
                 true,
                 null,
                 List.of(),
+                List.of(),
                 servers,
                 groups,
                 List.of(),

@@ -18,12 +18,14 @@ import dev.hawser.server.peers.Roster;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.GroupService;
 import dev.hawser.server.store.GroupReport;
+import dev.hawser.server.store.ShareUse;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.history.HistoryService;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes what lives on each replica: the directory on group 0, and a store on every other. */
@@ -93,6 +95,21 @@ record GroupServices(
         @Override
         public GroupReport report() {
             return store.report();
+        }
+
+        @Override
+        public long commits() {
+            return store.commits();
+        }
+
+        @Override
+        public List<ShareUse> takeSample() {
+            return store.takeSample();
+        }
+
+        @Override
+        public Map<Integer, Long> bytesByShare() {
+            return store.bytesByShare();
         }
 
         @Override

@@ -44,6 +44,7 @@ import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
+import dev.hawser.server.placement.Splitter;
 import dev.hawser.server.store.history.HistoryReport;
 import dev.hawser.server.store.history.HistoryService;
 import java.io.IOException;
@@ -100,6 +101,7 @@ public final class Server {
     private final RoundTrips roundTrips;
     private final Placer placer;
     private final Merger merger;
+    private final @Nullable Splitter splitter;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
@@ -146,7 +148,8 @@ public final class Server {
                 copy,
                 new DirectoryClient(loop, courier, clock, copy, settings.silence()),
                 paths,
-                new SlowLeaders(loop::nowMicros, paths));
+                new SlowLeaders(loop::nowMicros, paths),
+                world::threadMicros);
         heartbeats = new Heartbeats(
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
@@ -204,6 +207,9 @@ public final class Server {
                         witnesses.seenCommits()::remembers,
                         loops(world, "store-", settings.storeLoops()))
                 : null;
+        splitter = replicas == null
+                ? null
+                : new Splitter(control, chores, replicas, placer::note, settings.splitAfterMicros());
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
                 ? new Gateway(
@@ -380,6 +386,7 @@ public final class Server {
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
+            Objects.requireNonNull(splitter).tick();
             keepingUp.tick(replicas.statuses());
         }
         if (gateway != null) {

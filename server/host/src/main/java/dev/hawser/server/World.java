@@ -46,6 +46,11 @@ public interface World {
         return Meters.NONE;
     }
 
+    /** Returns the processor time that the calling loop's thread has used. */
+    default long threadMicros() {
+        return 0;
+    }
+
     /** Measures the process. It is called on a loop that may block. */
     Usage usage();
 }

@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ServerEntry.Standing;
+import dev.hawser.server.shares.IdRanges;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -284,8 +285,14 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Adds groups until that many hold shares. */
-    record GrowTo(int groups) implements Command {
+    /** A command that may add groups, for which the directory's leader must first prepare group 1. */
+    sealed interface Growth extends Command {
+        /** Returns how many groups hold shares afterwards. */
+        int groups();
+    }
+
+    /** Adds groups until that many hold shares. Whoever wants that no longer wants them to stay merged. */
+    record GrowTo(int groups) implements Growth {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             int count = state.layout().groupCount();
@@ -299,12 +306,88 @@ public sealed interface Command extends Message {
             // A new group would take writes until it had heard, and a share could move there meanwhile.
             state.directory().readOnly().refuseIfOn("no group can be added");
             long era = state.directory().history().bookmark().era();
-            return state.with(state.layout().growTo(groups, state.fencedThrough(), era));
+            return state.with(state.layout()
+                    .growTo(groups, state.fencedThrough(), era)
+                    .with(state.layout().splits().withoutHold()));
         }
 
         @Override
         public void write(ByteWriter out) {
             out.writeByte(6).writeVarint(groups);
+        }
+    }
+
+    /** Begins, at a cluster time, to give some of a group's shares to another, which it may have to add. See {@link Splits}. */
+    record BeginSplit(int groups, int from, int to, IdRanges shares, String reason, long time) implements Growth {
+        /** Throws a {@link Refusal} if no split may begin at that time. */
+        public static void admit(Directory directory, long time) {
+            Layout layout = directory.layout();
+            Refusal.unless(
+                    !layout.merges().isUnderWay() && time >= layout.splits().heldUntil(),
+                    "an operator has merged the groups within a day; 'hawser grow' allows splits again");
+            Refusal.unless(
+                    !layout.splits().isUnderWay() && directory.shares().moving().isEmpty(), "other shares are moving");
+            Refusal.unless(directory.provenance().phase() == Phase.SERVING, "a backup is being restored");
+            directory.readOnly().refuseIfOn("no group can be added");
+        }
+
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            admit(state.directory(), time);
+            DirectoryState grown = new GrowTo(groups).applyTo(state);
+            Layout layout = grown.layout();
+            Refusal.unless(layout.dataGroups().containsAll(List.of(from, to)), "the groups have changed meanwhile");
+            var split = new Splits.Split(from, to, shares.size(), reason);
+            return state.with(layout.with(layout.splits().beginning(split, shares)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            shares.write(
+                    out.writeByte(106).writeVarint(groups).writeVarint(from).writeVarint(to));
+            out.writeString(reason).writeVarint(time);
+        }
+    }
+
+    /** Starts the next moves of a split. A share stays where it is if it can no longer leave, or if its move is called off. */
+    record ContinueSplit() implements Command {
+        /** The source is short of time, and the shares that are moving take memory twice. */
+        private static final int MAX_MOVING_SHARES = 8;
+
+        public static boolean isDue(Directory directory) {
+            Splits splits = directory.layout().splits();
+            return splits.isUnderWay()
+                    && directory.layout().group(splits.latest().get(0).to()).led()
+                    && directory.shares().moving().size() < MAX_MOVING_SHARES;
+        }
+
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            if (!isDue(directory)) {
+                return state;
+            }
+            Splits splits = state.layout().splits();
+            Splits.Split split = splits.latest().get(0);
+            Shares all = directory.shares();
+            List<ShareEntry> next = all.stream()
+                    .filter(share -> splits.waiting().contains(share.id()))
+                    .limit(MAX_MOVING_SHARES - all.moving().size())
+                    .toList();
+            List<ShareEntry> moving = next.stream()
+                    .filter(share -> share.group() == split.from() && directory.mayLeaveInSplit(share))
+                    .map(share -> share.moving(split.to(), false))
+                    .toList();
+            IdRanges left = splits.waiting()
+                    .minus(all.deleted())
+                    .minus(IdRanges.of(next.stream().map(ShareEntry::id).toList()));
+            return state.with(moving.isEmpty() ? directory : directory.with(all.with(moving)))
+                    .with(state.layout().with(splits.waitingFor(left)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(107);
         }
     }
 
@@ -664,20 +747,21 @@ public sealed interface Command extends Message {
 
     /** The directory's steps in a merge of all data groups. See {@link Merges}. */
     sealed interface MergeStep extends Command {
-        /** Begins a merge, unless one is under way or there is only one data group. */
-        record Begin() implements MergeStep {
+        /** Begins a merge, unless one is under way or there is only one data group. No group splits before that cluster time. */
+        record Begin(long splitsHeldUntil) implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
                 state.directory().indexes().admitMerge();
-                Layout layout = state.layout();
-                return layout.merges().isUnderWay() || layout.groupCount() == 1
-                        ? state
-                        : state.with(layout.in(Merges.Phase.MOVING_SHARES));
+                Layout layout = state.layout().with(Splits.heldUntil(splitsHeldUntil));
+                return state.with(
+                        layout.merges().isUnderWay() || layout.groupCount() == 1
+                                ? layout
+                                : layout.in(Merges.Phase.MOVING_SHARES));
             }
 
             @Override
             public void write(ByteWriter out) {
-                out.writeByte(100);
+                out.writeByte(105).writeVarint(splitsHeldUntil);
             }
         }
 
@@ -804,7 +888,13 @@ public sealed interface Command extends Message {
             case 81 -> new SettleStores(in.readInt(), in.readInt(), in.readVarint());
             case 51 -> new Refuse(Problem.read(in));
             case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
-            case 100 -> new MergeStep.Begin();
+            // Only the logs of folder format 7 have this one.
+            case 100 -> new MergeStep.Begin(0);
+            case 105 -> new MergeStep.Begin(in.readVarint());
+            case 106 ->
+                new BeginSplit(
+                        in.readInt(), in.readInt(), in.readInt(), IdRanges.read(in), in.readString(), in.readVarint());
+            case 107 -> new ContinueSplit();
             case 101 -> new MergeStep.CallOff();
             case 102 -> new MergeStep.MoveShares(in.readList(ByteReader::readInt));
             case 103 -> new MergeStep.EndGroups();

@@ -62,6 +62,11 @@ public record Directory(
         return provenance.startTime() + shares.deleted().size();
     }
 
+    /** Tells whether a split may begin to move the share. */
+    public boolean mayLeaveInSplit(ShareEntry share) {
+        return !share.isMoving() && !share.deleting() && indexes.pinning(share.name()) == null;
+    }
+
     /** Returns the same contents as a later version. */
     Directory renumbered() {
         return with(history.next());
@@ -205,6 +210,7 @@ public record Directory(
         releases.write(out);
         revocations.write(out);
         indexes.write(out);
+        layout.splits().write(out);
         return out.toSlice();
     }
 
@@ -233,6 +239,7 @@ public record Directory(
         Releases releases = in.hasMore() ? Releases.read(in) : Releases.FIRST;
         Revocations revocations = in.hasMore() ? Revocations.read(in) : Revocations.NONE;
         Indexes indexes = in.hasMore() ? Indexes.read(in) : Indexes.NONE;
+        layout = in.hasMore() ? layout.with(Splits.read(in)) : layout;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();

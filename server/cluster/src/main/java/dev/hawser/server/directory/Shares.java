@@ -184,6 +184,15 @@ public final class Shares {
     }
 
     /** Returns the shares of one group, by id. */
+    /** Returns them as people order their names. */
+    public List<ShareEntry> inNaturalOrder() {
+        List<ShareEntry> all = new ArrayList<>();
+        for (Cursor<ShareEntry> cursor = byNaturalKey.scan(KeyRange.ALL); cursor.next(); ) {
+            all.add(cursor.value());
+        }
+        return all;
+    }
+
     public List<ShareEntry> inGroup(int group) {
         return stream().filter(share -> share.group() == group).toList();
     }

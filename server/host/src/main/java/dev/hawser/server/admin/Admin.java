@@ -29,6 +29,9 @@ import java.util.function.Function;
 public final class Admin {
     private static final int MAX_ARGUMENT_CHARS = 4_096;
 
+    /** No group splits for so long after an order to merge, which would else be undone by the next busy hour. */
+    private static final long MERGED_MICROS = TimeUnit.DAYS.toMicros(1);
+
     private final Control control;
     private final Loop slowLoop;
     private final Survey survey;
@@ -222,7 +225,7 @@ public final class Admin {
         submit(
                 isNews && obstacle != null
                         ? new Command.Refuse(new Problem(Problem.Code.INVALID, obstacle))
-                        : new MergeStep.Begin(),
+                        : new MergeStep.Begin(control.client().clusterTime() + MERGED_MICROS),
                 next -> next.layout().merges().isUnderWay()
                         ? "the groups are being merged into group 1"
                         : "the cluster has one data group",

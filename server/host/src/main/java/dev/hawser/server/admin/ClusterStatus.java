@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
  * @param merge null unless the groups are being merged
+ * @param splits the last that groups have begun by themselves since a merge, the newest first
  * @param steps what was last moved and why, the newest first
  */
 public record ClusterStatus(
@@ -31,6 +32,7 @@ public record ClusterStatus(
         List<String> problems,
         boolean settled,
         @Nullable Merge merge,
+        List<Split> splits,
         List<Placer.PastStep> steps,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
@@ -43,6 +45,9 @@ public record ClusterStatus(
 
     /** What is left of a merge: the shares that have yet to reach group 1, and the groups that have yet to be retired. */
     public record Merge(int shares, List<Integer> groups) {}
+
+    /** A split of so many shares from one group to another, of which some may be left to move. */
+    public record Split(int from, int to, int shares, int sharesLeft, String reason) {}
 
     /** A server. If it did not answer, it is not up, and its figures are 0. */
     public record ServerStatus(

@@ -15,6 +15,7 @@ import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Splits;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
@@ -88,6 +89,7 @@ final class StatusDigest {
                 problems(),
                 isSettled(),
                 merge(),
+                splits(),
                 steps(),
                 layout.members().stream().map(this::describe).toList(),
                 groups.stream().map(group -> group.status(directory.shares())).toList(),
@@ -118,6 +120,7 @@ final class StatusDigest {
         StoreSet stores = directory.layout().storeSet();
         return !discarding
                 && !directory.layout().merges().isUnderWay()
+                && !directory.layout().splits().isUnderWay()
                 && replies.values().stream()
                         .noneMatch(reply -> reply.report().history().fetching())
                 && !stores.isChanging()
@@ -152,6 +155,19 @@ final class StatusDigest {
                                 - directory.shares().inGroup(Merges.SURVIVOR).size(),
                         all.subList(1, all.size()))
                 : null;
+    }
+
+    private List<ClusterStatus.Split> splits() {
+        Splits splits = directory.layout().splits();
+        List<ClusterStatus.Split> listed = new ArrayList<>();
+        for (Splits.Split split : splits.latest()) {
+            long moving = directory.shares().moving().stream()
+                    .filter(share -> share.group() == split.from() && share.movingTo() == split.to())
+                    .count();
+            int left = listed.isEmpty() ? splits.waiting().size() + (int) moving : 0;
+            listed.add(new ClusterStatus.Split(split.from(), split.to(), split.shares(), left, split.reason()));
+        }
+        return listed;
     }
 
     /** Earlier steps may have been taken by other leaders of the directory. */

@@ -156,6 +156,7 @@ public final class HostedServer {
                 .withHeap(Heap.usableOf(Runtime.getRuntime().maxMemory()))
                 .withStore(config.tuning().store())
                 .withHistory(config.tuning().history())
+                .withSplitAfter(config.tuning().splitAfterMicros())
                 .withGateway(config.tuning().gateway());
     }
 

@@ -127,6 +127,11 @@ final class RealWorld implements World, AutoCloseable {
     }
 
     @Override
+    public long threadMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    }
+
+    @Override
     public Usage usage() {
         Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         long liveHeapBytes = ManagementFactory.getMemoryPoolMXBeans().stream()

@@ -4,11 +4,19 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.peers.Paths;
+import java.util.function.LongSupplier;
 
 /**
  * The parts of a server that concern the cluster as a whole.
  *
  * @param loop the control loop, to which the client belongs
+ * @param threadMicros reads the processor time that the calling thread has used
  */
 public record Control(
-        int self, Loop loop, DirectoryCopy copy, DirectoryClient client, Paths paths, SlowLeaders slowLeaders) {}
+        int self,
+        Loop loop,
+        DirectoryCopy copy,
+        DirectoryClient client,
+        Paths paths,
+        SlowLeaders slowLeaders,
+        LongSupplier threadMicros) {}

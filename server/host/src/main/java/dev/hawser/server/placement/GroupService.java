@@ -8,7 +8,9 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.store.GroupReport;
+import dev.hawser.server.store.ShareUse;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What lives on a replica: the store's state machine, or the directory's. It is used on the replica's loop. */
@@ -40,6 +42,21 @@ public interface GroupService {
     /** Tells whether a store has yet to fetch history from the others. */
     default boolean awaitsHistory() {
         return false;
+    }
+
+    /** Returns how many commits a store has applied since it started. */
+    default long commits() {
+        return 0;
+    }
+
+    /** Returns some of the transactions that a store's leader has been sent since the last call. */
+    default List<ShareUse> takeSample() {
+        return List.of();
+    }
+
+    /** Returns about how much of the heap each of a store's shares takes, by id. */
+    default Map<Integer, Long> bytesByShare() {
+        return Map.of();
     }
 
     void close();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The control loop's handle on a replica that runs on another loop. */
@@ -26,10 +27,12 @@ final class LocalReplica {
     final SingleFlight discarding = new SingleFlight();
     private final int self;
     private final CompletableFuture<ReplicaSupervisor> supervisor = new CompletableFuture<>();
+    private final CompletableFuture<GroupService> started = new CompletableFuture<>();
     private final Lateness toLead = new Lateness(IN_STEP_TICKS);
     private final Lateness toCount = new Lateness(ServerSettings.STALL_TICKS);
     private final LoopDelay delay;
     private volatile @Nullable ReplicaStatus status;
+    private volatile Strain.Reading reading = new Strain.Reading(0, 0, 0);
     private volatile boolean inStep;
     private volatile boolean farBehind;
     private volatile boolean hasVoted;
@@ -51,8 +54,13 @@ final class LocalReplica {
             var rounds = new RoundTimer(service.machine(), loop, meters);
             Replica replica = host.start(group.number(), group.founders(), group.floor(), loop, rounds);
             service.start(rounds.timing(replica));
+            started.complete(service);
             supervisor.complete(new ReplicaSupervisor(
-                    control, group.number(), loop, service, replica, rounds, mayElect, this::onStatus));
+                    control, group.number(), loop, service, replica, rounds, mayElect, latest -> {
+                        reading = new Strain.Reading(
+                                loop.nowMicros(), control.threadMicros().getAsLong(), service.commits());
+                        onStatus(latest);
+                    }));
         });
     }
 
@@ -75,6 +83,19 @@ final class LocalReplica {
     /** Runs the task on the replica's loop, where the replica has started by then. */
     void tell(Consumer<ReplicaSupervisor> task) {
         loop.execute(() -> task.accept(supervisor.join()));
+    }
+
+    /** Asks the service on the replica's loop, and passes the answer to a task on another. */
+    <T> void ask(Function<GroupService, T> question, Loop asker, Consumer<T> task) {
+        loop.execute(() -> {
+            T answer = question.apply(started.join());
+            asker.execute(() -> task.accept(answer));
+        });
+    }
+
+    /** Returns its totals as of its last tick. */
+    Strain.Reading reading() {
+        return reading;
     }
 
     /** Returns a report, which completes on the replica's loop. */

@@ -110,6 +110,14 @@ public final class LocalReplicas {
         return replica != null && replica.isLeading();
     }
 
+    /** Returns the replicas that lead data groups, by group. */
+    Map<Integer, LocalReplica> leadersOfData() {
+        Map<Integer, LocalReplica> leaders = new TreeMap<>(running);
+        leaders.keySet().retainAll(groupsWhere(LocalReplica::isLeading));
+        leaders.remove(Directory.GROUP);
+        return leaders;
+    }
+
     /** A replica that is only on the disk is opened to be discarded, so that draining a store that is too small can end. */
     private boolean lacksRoom(GroupEntry group) {
         if (group.number() == Directory.GROUP || running.containsKey(group.number())) {

@@ -41,7 +41,7 @@ public final class Placer {
 
     private record Situation(Layout layout, Planner.Health health) {}
 
-    private record Begun(long atMicros, Step step) {}
+    private record Begun(long atMicros, String description) {}
 
     private final Control control;
     private final Deque<Begun> begun = new ArrayDeque<>();
@@ -77,7 +77,7 @@ public final class Placer {
     /** Returns the last steps that this server has begun, the newest first. */
     public List<PastStep> steps() {
         return begun.stream()
-                .map(past -> new PastStep(nowMicros() - past.atMicros, past.step.description()))
+                .map(past -> new PastStep(nowMicros() - past.atMicros, past.description))
                 .toList();
     }
 
@@ -88,7 +88,7 @@ public final class Placer {
             Layout layout = directory.layout();
             Planner.Health health = health(layout);
             neededStep(layout, health).or(() -> leaders.next(layout, health)).ifPresent(step -> {
-                note(step);
+                note(step.description());
                 submit(step.command());
             });
         }
@@ -110,9 +110,10 @@ public final class Placer {
         }));
     }
 
-    private void note(Step step) {
-        LOG.info("{}", step.description());
-        begun.addFirst(new Begun(nowMicros(), step));
+    /** Logs a decision about placement, and lists it among the {@link #steps}. */
+    public void note(String description) {
+        LOG.info("{}", description);
+        begun.addFirst(new Begun(nowMicros(), description));
         if (begun.size() > STEPS_REMEMBERED) {
             begun.removeLast();
         }

@@ -68,6 +68,25 @@ public final class Rooms {
                 .toList();
     }
 
+    /** Returns the group's stores whose heaps are nearly full, and would be much less so without half of it. */
+    List<Integer> filledBy(int number) {
+        GroupEntry group = layout.group(number);
+        return group.wanted().stream()
+                .filter(store -> {
+                    Room room = paths.roomOf(store);
+                    return !room.staysBelow(Heap.WARN_PERCENT, 0)
+                            && 4 * (costOf(group, room) - room.bytesPerReplica()) > room.dataBytes();
+                })
+                .toList();
+    }
+
+    /** Tells whether the store has room for one more replica, with objects of that size. */
+    boolean takes(int store, long objectBytes) {
+        Room room = paths.roomOf(store);
+        return room.staysBelow(
+                PLANNED_PERCENT, arrivingBytes(store, room) + room.costOf(new Room.Held(0, objectBytes, 0)));
+    }
+
     /** Says which store of the survivor lacks the room to finish a merge, and what to do, or returns null. */
     public @Nullable String obstacleToMerge() {
         for (int store : layout.group(Merges.SURVIVOR).wanted()) {

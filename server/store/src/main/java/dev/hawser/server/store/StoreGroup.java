@@ -32,6 +32,7 @@ import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -175,6 +176,21 @@ public final class StoreGroup {
     /** See {@link ReplicaHistory#awaitsOthers}. */
     public boolean awaitsHistory() {
         return history.awaitsOthers();
+    }
+
+    /** Returns how many commits this server has applied since it started. */
+    public long commits() {
+        return commits;
+    }
+
+    /** Returns some of the transactions that a leader has been sent since the last call. */
+    public List<ShareUse> takeSample() {
+        return leader == null ? List.of() : leader.takeSample();
+    }
+
+    /** See {@link GroupState#bytesByShare}. */
+    public Map<Integer, Long> bytesByShare() {
+        return state.bytesByShare();
     }
 
     public GroupReport report() {

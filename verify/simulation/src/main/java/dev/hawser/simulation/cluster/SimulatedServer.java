@@ -2,6 +2,7 @@ package dev.hawser.simulation.cluster;
 
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
@@ -42,9 +43,13 @@ public final class SimulatedServer {
     private @Nullable SimulatedProcess askedToStop;
     private @Nullable Server running;
     private double clockRate = 1;
+    private int busyPercent;
+    private long busySinceMicros;
+    private long earlierThreadMicros;
     private long timeOfDayErrorMicros;
     private Versions versions = Versions.CLUSTER;
     private long heapBytes = Long.MAX_VALUE;
+    private long splitAfterMicros = Micros.ofSeconds(ServerSettings.SPLIT_AFTER_SECONDS);
     private HistorySettings history = HistorySettings.DEFAULT;
 
     SimulatedServer(SimulatedCluster cluster, int id, boolean store, boolean gateway, Dice dice) {
@@ -121,6 +126,22 @@ public final class SimulatedServer {
     /** Takes effect at the next start. */
     public void setClockRate(double clockRate) {
         this.clockRate = clockRate;
+    }
+
+    /** Work takes no time in the simulation, so this says how busy the server's threads seem to be from now on. */
+    public void setBusyPercent(int percent) {
+        earlierThreadMicros = usedThreadMicros();
+        busySinceMicros = cluster.timeline().nowMicros();
+        busyPercent = percent;
+    }
+
+    private long usedThreadMicros() {
+        return earlierThreadMicros + (cluster.timeline().nowMicros() - busySinceMicros) * busyPercent / 100;
+    }
+
+    /** Takes effect at the next start. */
+    public void setSplitAfterMicros(long splitAfterMicros) {
+        this.splitAfterMicros = splitAfterMicros;
     }
 
     /** Sets the host's time of day forward, or back. */
@@ -202,6 +223,7 @@ public final class SimulatedServer {
         ServerSettings settings = cluster.tune(ServerSettings.of(member, cluster.seeds())
                 .withLoops(shape.loops(), shape.loops())
                 .withHistory(history)
+                .withSplitAfter(splitAfterMicros)
                 .withHeap(heapBytes));
         try {
             Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);
@@ -300,6 +322,11 @@ public final class SimulatedServer {
         public void halt(String reason) {
             note("halts: " + reason);
             owner.kill();
+        }
+
+        @Override
+        public long threadMicros() {
+            return usedThreadMicros();
         }
 
         @Override

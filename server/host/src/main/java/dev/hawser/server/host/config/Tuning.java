@@ -1,13 +1,14 @@
 package dev.hawser.server.host.config;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.history.HistorySettings;
 import java.util.concurrent.TimeUnit;
 
 /** The settings of the store and the gateway that a configuration can change. */
-public record Tuning(StoreSettings store, HistorySettings history, GatewaySettings gateway) {
+public record Tuning(StoreSettings store, HistorySettings history, GatewaySettings gateway, long splitAfterMicros) {
     private static final int MAX_RETENTION_SECONDS = 30 * 24 * 3600;
     private static final int MAX_TURN_MILLIS = 3_600_000;
 
@@ -70,7 +71,9 @@ public record Tuning(StoreSettings store, HistorySettings history, GatewaySettin
                         .withOldCopies(Runtime.getRuntime().maxMemory() / HEAP_PER_OLD_COPY_BYTE)
                         .withSteady(unevenSeconds == 0 ? Long.MAX_VALUE : Micros.ofSeconds(unevenSeconds))
                         .withRetentions(deletesMicros, gateway.idleShareMicros())
-                        .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()));
+                        .withLimits(maxConnections, gateway.commitsPerSession(), gateway.commitsPerLane()),
+                Micros.ofSeconds(settings.number(
+                        "split.after-seconds", 0, MAX_RETENTION_SECONDS, ServerSettings.SPLIT_AFTER_SECONDS)));
     }
 
     /** Returns how many clients a server takes by default. An idle one needs a quarter of its part of the heap, and no account has that. */

@@ -30,6 +30,7 @@ import dev.hawser.server.store.index.ValueIndex;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -390,6 +391,13 @@ public final class GroupState extends GroupView {
         return new Heap.Use(
                 heldBytes() - deleteBytes,
                 2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
+    }
+
+    /** Returns about how much of the heap each share takes, by id. */
+    public Map<Integer, Long> bytesByShare() {
+        Map<Integer, Long> bytes = new HashMap<>();
+        shares().forEach((id, share) -> bytes.put(id, share.heldBytes()));
+        return bytes;
     }
 
     /** Returns the shares that have an object in the range, in no order. */
