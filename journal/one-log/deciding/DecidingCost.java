@@ -15,11 +15,11 @@ import java.util.concurrent.*;
  * What reading, deciding and applying a commit costs a leader's two threads, with the data, origins and ordinary mix of peak, history, and
  * the forgetting of deletes. Between the steps it sweeps 4 MB, as a real leader's other work empties the cache.
  *
- * <p>Run: java -cp 'LIB/*' DecidingCost.java [ROUNDS]. With -Dhelper=false one thread does all.
+ * <p>Run: java -cp 'LIB/*' DecidingCost.java [ROUNDS]. With -Dhelper=false one thread does all, and -DageMillis sets the age of snapshots.
  */
 public class DecidingCost {
     static final int SHARES = Integer.getInteger("shares", 360), SLOTS = Integer.getInteger("slots", 7000), BATCH = Integer.getInteger("batch", 200);
-    static final int COMMITS = 200_000, MICROS = 1_000_000 * BATCH / 60_000;
+    static final int AGE_MILLIS = Integer.getInteger("ageMillis", 30), COMMITS = 200_000, MICROS = 1_000_000 * BATCH / 60_000;
     static final com.sun.management.ThreadMXBean THREAD = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     static final SplittableRandom RANDOM = new SplittableRandom(1);
     static final int[][] CONTAINER_IN = new int[SHARES + 1][SLOTS];
@@ -175,7 +175,7 @@ public class DecidingCost {
         int origin = RANDOM.nextInt(20) == 0 ? RANDOM.nextInt(3_150) : RANDOM.nextInt(150);
         var id = new TxId(1, origin * 2 * 0x9E3779B97F4A7C15L, birth = Math.max(birth + 1, now - 10_000));
         var delivered = new Acknowledgement.Delivered(List.of(new Acknowledgement.Births(0, birth - 20_000)));
-        return new Attempt(id, 1, 0, now - 30_000, delivered, parts, 0);
+        return new Attempt(id, 1, 0, now - 1000L * AGE_MILLIS, delivered, parts, 0);
     }
 
     static long birth;

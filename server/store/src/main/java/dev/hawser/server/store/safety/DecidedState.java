@@ -72,9 +72,6 @@ final class DecidedState extends GroupView {
     final UnappliedWrites writes;
     final Lookahead lookahead;
 
-    /** Up to this time any key may have been written, whatever the recent writes say. */
-    private long unknownThrough;
-
     // The highest floor and the latest forgetting that it has decided on.
     private long floor;
     private long deletesThrough;
@@ -94,7 +91,7 @@ final class DecidedState extends GroupView {
         uniqueIndexes = applied.uniqueIndexes;
         deleted = applied.deleted;
         last = applied.last;
-        unknownThrough = last;
+        recentWrites.addAll(last);
         writes = new UnappliedWrites(applied, recentWrites, (share, key) -> {
             if (toSample.size() < SAMPLED_WRITES) {
                 toSample.add(Map.entry(share, key));
@@ -137,7 +134,7 @@ final class DecidedState extends GroupView {
 
     @Override
     boolean mayBeWrittenAfter(int share, int keyHash, long time) {
-        return unknownThrough > time || recentWrites.timeOf(RecentWrites.hashOf(share, keyHash)) > time;
+        return recentWrites.timeOf(RecentWrites.hashOf(share, keyHash)) > time;
     }
 
     @Override
@@ -183,7 +180,7 @@ final class DecidedState extends GroupView {
 
     /** Notes that a share arrives, whose keys were written up to the time. */
     void noteArrival(long time) {
-        unknownThrough = Math.max(unknownThrough, time);
+        recentWrites.addAll(time);
     }
 
     /** Tells whether an attempt on which the applied state has no vote must wait for a batch that is not yet applied. */

@@ -86,6 +86,9 @@ final class Lookahead {
             sum += state.objects.lagging(shares[i]).largestBytes();
         }
         for (int i = 0; i < keyCount; i++) {
+            if (state.prefetcher.isFull()) {
+                state.prefetcher.run();
+            }
             if (recent.timeOf(slots[i]) > snapshots[i]) {
                 state.prefetcher.add(shares[i], hashes[i]);
             }

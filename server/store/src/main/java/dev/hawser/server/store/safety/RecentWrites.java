@@ -13,6 +13,7 @@ final class RecentWrites {
     private static final long PERIOD_MICROS = 1_000_000;
 
     private long[] times = new long[64];
+    private long unknownThrough;
     private long periodStart;
     private int writesInPeriod;
 
@@ -20,8 +21,13 @@ final class RecentWrites {
         return keyHash + share * 0x9E3779B9;
     }
 
+    /** Notes that any key may have been written up to the time. */
+    void addAll(long time) {
+        unknownThrough = Math.max(unknownThrough, time);
+    }
+
     long timeOf(int hash) {
-        return times[hash & (times.length - 1)];
+        return Math.max(unknownThrough, times[hash & (times.length - 1)]);
     }
 
     void add(int hash, long time) {
