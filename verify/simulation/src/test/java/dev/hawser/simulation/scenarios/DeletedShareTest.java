@@ -316,8 +316,9 @@ class DeletedShareTest {
         assertThat(snapshot().shares()).containsExactly(YARD, CALL);
     }
 
-    @Test
-    void theCheckpointsLetGoOfALargeShareThoughLittleIsWrittenAfterwards() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCheckpointsLetGoOfALargeShareThoughLittleIsWrittenAfterwards(boolean keyByKey) {
         int shareBytes = 1 << 20;
         for (int box = 0; box < 16; box++) {
             String key = "box" + box;
@@ -326,7 +327,11 @@ class DeletedShareTest {
         story.passMillis(3_000);
         assertThat(story.cluster.stores()).allMatch(store -> store.disk().bytesIn(".checkpoint") > shareBytes / 2);
 
-        delete();
+        if (keyByKey) {
+            story.await(planner.hawser().runAsync(tx -> call.keys(tx).forEach(key -> call.delete(tx, key))));
+        } else {
+            delete();
+        }
         story.passMillis(1_000);
 
         assertThat(story.cluster.stores()).allMatch(store -> store.disk().bytesIn(".checkpoint") < shareBytes / 100);
