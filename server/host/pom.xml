@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-store</artifactId>
     </dependency>
     <dependency>

@@ -70,7 +70,9 @@ class ArchitectureTest {
         layer(NET, KERNEL);
         layer(CLIENT, KERNEL, NET);
         layer(REPLICATION, KERNEL);
-        layer(SERVER, KERNEL, NET, REPLICATION);
+        layer(SERVER, KERNEL, NET, REPLICATION, CLIENT);
+        noClasses().that().resideInAnyPackage(SERVER).and().resideOutsideOfPackage("dev.hawser.server.host.http")
+                .should().dependOnClassesThat().resideInAnyPackage(CLIENT).check(HAWSER);
     }
 
     @Test

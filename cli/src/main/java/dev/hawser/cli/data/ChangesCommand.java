@@ -89,7 +89,7 @@ public final class ChangesCommand extends PrintingCommand {
         long dueNanos = System.nanoTime();
         while (true) {
             FeedBatch batch = feed.next();
-            batch.commits().forEach(commit -> out().print(format.lineOf(commit)));
+            batch.commits().forEach(commit -> out().print(format.commits().lineOf(commit)));
             // This flushes the lines, too.
             if (out().checkError()) {
                 return 1;

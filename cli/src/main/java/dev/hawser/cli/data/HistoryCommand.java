@@ -86,7 +86,7 @@ public final class HistoryCommand extends PrintingCommand {
 
     private void print(FeedCommit commit) {
         if (json) {
-            out().print(format.lineOf(commit));
+            out().print(format.commits().lineOf(commit));
             return;
         }
         String stamp = commit.timeOfDay() + "\t" + cells(commit.identity(), commit.label());
@@ -95,10 +95,10 @@ public final class HistoryCommand extends PrintingCommand {
             out().print(stamp
                     + cells(change.share(), change.collection(), change.key())
                     + place
-                    + Objects.toString(format.before(change), "absent")
+                    + Objects.toString(format.commits().before(change), "absent")
                     + '\t'
                     + place
-                    + Objects.toString(format.after(change), "deleted")
+                    + Objects.toString(format.commits().after(change), "deleted")
                     + '\n');
         }
         commit.deletedShares().forEach(share -> out().print(stamp + cells(share, "", "", "") + "deleted\n"));

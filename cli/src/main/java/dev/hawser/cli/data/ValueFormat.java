@@ -1,5 +1,6 @@
 package dev.hawser.cli.data;
 
+import dev.hawser.client.feed.CommitJson;
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.Share;
@@ -28,35 +29,7 @@ final class ValueFormat {
         return ((JsonInspector) share.inspector()).showing(this::show);
     }
 
-    @Nullable
-    String before(FeedChange change) {
-        var recorded = (RecordedChange) change;
-        return recorded.json(recorded.was(), this::show);
-    }
-
-    @Nullable
-    String after(FeedChange change) {
-        var recorded = (RecordedChange) change;
-        return recorded.json(recorded.is(), this::show);
-    }
-
-    String lineOf(FeedCommit commit) {
-        return "{\"position\":\"" + commit.position() + "\",\"id\":\"" + commit.id() + "\",\"time\":" + commit.time()
-                + ",\"timeOfDay\":\"" + commit.timeOfDay() + "\",\"identity\":" + Json.quote(commit.identity())
-                + ",\"label\":" + Json.quote(commit.label())
-                + ",\"changes\":" + toArray(commit.changes().stream().map(this::toJson))
-                + ",\"deletedShares\":"
-                + toArray(commit.deletedShares().stream().map(Json::quote)) + "}\n";
-    }
-
-    private String toJson(FeedChange change) {
-        return "{\"share\":" + Json.quote(change.share()) + ",\"collection\":" + Json.quote(change.collection())
-                + ",\"kind\":\"" + change.kind().name().toLowerCase(Locale.ROOT) + "\",\"key\":"
-                + Json.quote(change.key())
-                + ",\"before\":" + before(change) + ",\"after\":" + after(change) + "}";
-    }
-
-    private static String toArray(Stream<String> elements) {
-        return elements.collect(Collectors.joining(",", "[", "]"));
-    }
+    CommitJson commits() {
+ return new CommitJson(this::show);
+}
 }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.client.collections.InOrder;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.hawser.Hawser;
 import dev.hawser.cli.backup.Copies;

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.client.collections.InOrder;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;

@@ -1,5 +1,8 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.runtime.Dialer;
+import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.OutcomeListener;
@@ -29,7 +32,8 @@ public final class Connector {
             throw new IllegalStateException(
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
-        HawserClient client = start(settings, outcomeListeners);
+        SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
+        HawserClient client = start(settings, outcomeListeners, loop -> new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;
@@ -47,12 +51,12 @@ public final class Connector {
         }
     }
 
-    private static HawserClient start(ClientSettings settings, List<OutcomeListener> outcomeListeners) {
-        SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
+    /** Starts to connect, and does not wait. */
+    public static HawserClient start(ClientSettings settings, List<OutcomeListener> outcomeListeners, Function<NettyLoop, Dialer> dialer, BooleanSupplier mayBlock) {
         NettyLoop loop = ClientLoops.acquire();
         try {
             var client = new HawserClient(
-                    settings, loop, new NettyDialer(loop, tls), () -> NettyLoop.current() == null, outcomeListeners);
+                    settings, loop, dialer.apply(loop), mayBlock, outcomeListeners);
             Consumer<Throwable> onDeath = client::onLoopDied;
             loop.addDeathListener(onDeath);
             CompletableFuture<Void> released = client.closed().thenRun(() -> {

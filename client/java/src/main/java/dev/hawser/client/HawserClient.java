@@ -251,7 +251,11 @@ public final class HawserClient implements Hawser {
 
     @Override
     public CompletableFuture<List<Match>> findAsync(String index, Object value) {
-        return offLoop(engine.questions.lookUp(index, ObjectMapper.encodeField(value)));
+        return findEncodedAsync(index, ObjectMapper.encodeField(value));
+    }
+
+    public CompletableFuture<List<Match>> findEncodedAsync(String index, byte[] value) {
+        return offLoop(engine.questions.lookUp(index, value));
     }
 
     /** Completes once an index has been built. If it is unique, and some entries had one value before it was enforced, it gives those. */

@@ -9,12 +9,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An object's version is a digest of its stored bytes, so no server and no copy has to keep anything for it. */
-final class ObjectVersions {
+public final class ObjectVersions {
     private static final int DIGEST_BYTES = 16;
 
     private ObjectVersions() {}
 
-    static @Nullable String of(byte @Nullable [] object) {
+    public static @Nullable String of(byte @Nullable [] object) {
         if (object == null) {
             return null;
         }
@@ -26,7 +26,7 @@ final class ObjectVersions {
     }
 
     /** Compares with the object as it was before the transaction's own writes, as the leader does for any guard. */
-    static void require(ShareWriter share, Key key, @Nullable String version) {
+    public static void require(ShareWriter share, Key key, @Nullable String version) {
         share.dependOn(key);
         if (!Objects.equals(of(share.base().get(key)), version)) {
             share.failGuard(key);

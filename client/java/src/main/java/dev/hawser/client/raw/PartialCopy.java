@@ -40,7 +40,7 @@ public final class PartialCopy {
     }
 
     /** Returns the objects so far. It lacks those of the other ranges, which does not mean that there are none. */
-    ShareCopy copy() {
+    public ShareCopy copy() {
         return copy;
     }
 

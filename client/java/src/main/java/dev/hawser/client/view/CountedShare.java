@@ -17,7 +17,7 @@ import dev.hawser.client.raw.ShareIdentity;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One user's hold on a share. It is given up once, however often it is closed. */
-final class CountedShare implements Share {
+public final class CountedShare implements Share {
     private final ShareIdentity identity;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -26,6 +26,10 @@ final class CountedShare implements Share {
         this.identity = identity;
         this.release = release;
     }
+
+    public ShareIdentity identity() {
+ return identity;
+ }
 
     @Override
     public String name() {

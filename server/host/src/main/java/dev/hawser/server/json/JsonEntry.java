@@ -100,6 +100,19 @@ public record JsonEntry(
         };
     }
 
+    /** Reads where an entry is: a line without its value. */
+    public static JsonEntry ofPlace(JsonNode place) {
+        String kind = place.has("kind") ? TypedJson.textIn(place, "kind") : "map";
+        TypedJson.requireOnly(place, KEYED.subList(0, KEYED.indexOf(kind.equals("counter") ? "key" : "value")));
+        return switch (kind) {
+            case "map" -> keyed(place, CollectionKind::mapOf, Fields.NONE);
+            case "set" -> keyed(place, CollectionKind::setOf, Fields.NONE);
+            case "list" -> keyed(place, type -> CollectionKind.LIST, Fields.NONE);
+            case "counter" -> keyless(place, CollectionKind.COUNTER, Fields.NONE);
+            default -> throw new IllegalArgumentException("\"kind\" must be map, set, counter or list");
+        };
+    }
+
     private static JsonEntry keyed(JsonNode line, Function<KeyType, CollectionKind> kinds, byte[] object) {
         Object key = TypedJson.toKey(line.path("key"));
         KeyType type = TypedJson.typeOfKey(key);

@@ -326,7 +326,7 @@ public final class TypedJson {
         return Values.toLong(value);
     }
 
-    static String textIn(JsonNode json, String member) {
+    public static String textIn(JsonNode json, String member) {
         if (!json.path(member).isTextual()) {
             throw new IllegalArgumentException(
                     '"' + member + (json.has(member) ? "\" must be a string" : "\" is missing"));
@@ -334,7 +334,7 @@ public final class TypedJson {
         return json.get(member).textValue();
     }
 
-    static void requireOnly(JsonNode json, List<String> members) {
+    public static void requireOnly(JsonNode json, List<String> members) {
         json.fieldNames().forEachRemaining(name -> {
             if (!members.contains(name)) {
                 throw new IllegalArgumentException(
@@ -343,7 +343,7 @@ public final class TypedJson {
         });
     }
 
-    static void require(boolean holds, String otherwise) {
+    public static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new IllegalArgumentException(otherwise);
         }

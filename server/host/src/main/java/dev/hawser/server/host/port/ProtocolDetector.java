@@ -1,5 +1,8 @@
 package dev.hawser.server.host.port;
 
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import dev.hawser.server.host.http.HttpApi;
 import dev.hawser.net.NettyLink;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Framing;
@@ -14,7 +17,7 @@ import io.netty.channel.ChannelPipeline;
 
 /** Finds out what an accepted connection is, and hands it to the gateway or the mesh. */
 final class ProtocolDetector {
-    private static final int HTTP_GET = 0x47455420;
+    private static final Set<String> HTTP_STARTS = Set.of("GET ", "POST", "PUT ", "HEAD", "DELE", "PATC", "OPTI");
     private static final byte TLS_HANDSHAKE = 0x16;
 
     private final Port.Services services;
@@ -48,17 +51,20 @@ final class ProtocolDetector {
 
     private void chooseProtocol(ByteBuf in) {
         int first = in.getInt(in.readerIndex());
+        boolean isHttp = HTTP_STARTS.contains(in.toString(in.readerIndex(), Integer.BYTES, StandardCharsets.US_ASCII));
         if (first == Preamble.PEER.magic()) {
             in.skipBytes(Preamble.BYTES);
             services.mesh().accept(pipeline, () -> pipeline.remove(watchdog));
-        } else if (first != Preamble.CLIENT.magic() && first != HTTP_GET) {
+        } else if (first != Preamble.CLIENT.magic() && !isHttp) {
             refuse(in, "this is a Hawser server, and that is not its protocol, or not this version of it");
         } else if (services.lanes().loops().isEmpty()) {
             refuse(in, "this server is not a gateway: connect to one that is");
         } else if (!quota.admitClient(channel)) {
             refuse(in, "this gateway has as many clients as its limits.connections allows");
-        } else if (first == HTTP_GET) {
-            WebSocketMessages.addTo(pipeline, watchdog, services.anyOrigin(), () -> startSession(Framing.NONE));
+        } else if (isHttp) {
+            var api = new HttpApi(services.lanes().loops().get(lane), link -> services.lanes().acceptor().accept(lane, link), watchdog::onMessage);
+            var webSocket = new WebSocketMessages(watchdog, () -> startSession(Framing.NONE));
+            new HttpEntrance(watchdog, services.anyOrigin(), api, webSocket).addTo(pipeline);
         } else {
             in.skipBytes(Preamble.BYTES);
             pipeline.addLast(

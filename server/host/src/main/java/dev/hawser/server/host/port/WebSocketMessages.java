@@ -32,34 +32,19 @@ import java.util.regex.Pattern;
 /** Upgrades an HTTP request to a WebSocket, and then carries one message in each binary frame. */
 final class WebSocketMessages extends ChannelDuplexHandler {
     private static final String PATH = "/hawser";
-    private static final int MAX_ADDRESS_BYTES = 16 << 10;
-
-    /** A browser sends every cookie of the host, whatever the port, and those of a single sign-on are large. */
-    private static final int MAX_HEADER_BYTES = 64 << 10;
-
     private static final int CONTROL_HEADER_BYTES = 6;
-    private static final Pattern LOCAL_ORIGIN = Pattern.compile("https?://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?");
 
     private final Watchdog watchdog;
-    private final boolean anyOrigin;
     private final Runnable onUpgraded;
     private boolean upgraded;
 
-    private WebSocketMessages(Watchdog watchdog, boolean anyOrigin, Runnable onUpgraded) {
+    WebSocketMessages(Watchdog watchdog, Runnable onUpgraded) {
         this.watchdog = watchdog;
-        this.anyOrigin = anyOrigin;
         this.onUpgraded = onUpgraded;
     }
 
-    static void addTo(ChannelPipeline pipeline, Watchdog watchdog, boolean anyOrigin, Runnable onUpgraded) {
-        watchdog.allowPreface(MAX_ADDRESS_BYTES + MAX_HEADER_BYTES);
-        pipeline.addLast(
-                new HttpServerCodec(new HttpDecoderConfig()
-                        .setMaxInitialLineLength(MAX_ADDRESS_BYTES)
-                        .setMaxHeaderSize(MAX_HEADER_BYTES)),
-                new HttpObjectAggregator(0),
-                new WebSocketFrameAggregator(NettyLink.MAX_MESSAGE_BYTES),
-                new WebSocketMessages(watchdog, anyOrigin, onUpgraded));
+    void addTo(ChannelPipeline pipeline) {
+        pipeline.addLast(new HttpObjectAggregator(0), new WebSocketFrameAggregator(NettyLink.MAX_MESSAGE_BYTES), this);
     }
 
     @Override
@@ -87,43 +72,17 @@ final class WebSocketMessages extends ChannelDuplexHandler {
     }
 
     private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
-        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         var handshaker = new WebSocketServerHandshakerFactory(PATH, null, false, NettyLink.MAX_MESSAGE_BYTES)
                 .newHandshaker(request);
-        Throwable flaw = request.decoderResult().cause();
-        if (flaw instanceof TooLongHttpHeaderException) {
-            answer(
-                    context,
-                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-                    "The headers, cookies included, may have " + MAX_HEADER_BYTES + " bytes at most");
-        } else if (flaw instanceof TooLongHttpLineException) {
-            answer(
-                    context,
-                    HttpResponseStatus.REQUEST_URI_TOO_LONG,
-                    "The address may have " + MAX_ADDRESS_BYTES + " bytes at most");
-        } else if (flaw != null) {
-            answer(context, HttpResponseStatus.BAD_REQUEST, "This is not a well-formed HTTP request");
-        } else if (!new QueryStringDecoder(request.uri()).rawPath().equals(PATH)
+        if (!new QueryStringDecoder(request.uri()).rawPath().equals(PATH)
                 || handshaker == null
                 || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
-            answer(context, HttpResponseStatus.NOT_FOUND, "This is a Hawser server. Its WebSocket is at " + PATH);
-        } else if (!anyOrigin && origin != null && !LOCAL_ORIGIN.matcher(origin).matches()) {
-            // Any page that is open in a browser on this machine can reach loopback.
-            answer(context, HttpResponseStatus.FORBIDDEN, "Without security, only pages from localhost may connect");
+            HttpEntrance.refuse(context, HttpResponseStatus.NOT_FOUND, "This is a Hawser server. /v1/openapi.json describes its HTTP. Its WebSocket is at " + PATH);
         } else {
             upgraded = true;
             handshaker.handshake(context.channel(), request);
             onUpgraded.run();
         }
-    }
-
-    private static void answer(ChannelHandlerContext context, HttpResponseStatus status, String text) {
-        var response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text + ".\n", StandardCharsets.UTF_8));
-        response.headers()
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
-        context.writeAndFlush(response);
-        context.close();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.hawser.cli.transfer;
+package dev.hawser.client.collections;
 
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
@@ -13,10 +13,10 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Walks through objects as their collections order them. A list's values come in its order, and the objects that keep that are left out. */
-final class InOrder {
+public final class InOrder {
     private InOrder() {}
 
-    static void visit(Pages pages, KeyRange range, BiConsumer<Key, byte[]> visitor) {
+    public static void visit(Pages pages, KeyRange range, BiConsumer<Key, byte[]> visitor) {
         for (Key key = pages.firstIn(range); key != null; ) {
             CollectionKey collection = CollectionKey.owning(key);
             KeyRange keys = rangeOf(collection, key);
@@ -30,11 +30,11 @@ final class InOrder {
     }
 
     /** Returns the keys of the collection, or without one the key alone. */
-    static KeyRange rangeOf(@Nullable CollectionKey collection, Key key) {
+    public static KeyRange rangeOf(@Nullable CollectionKey collection, Key key) {
         return collection == null ? new KeyRange(key, key.successor()) : collection.range();
     }
 
-    static void scan(Pages pages, KeyRange range, BiConsumer<Key, byte[]> visitor) {
+    public static void scan(Pages pages, KeyRange range, BiConsumer<Key, byte[]> visitor) {
         for (PageCursor cursor = pages.scan(range); cursor.next(); ) {
             visitor.accept(cursor.key(), cursor.value());
         }

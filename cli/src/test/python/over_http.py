@@ -1,0 +1,195 @@
+"""Uses a secured cluster over HTTP, with the standard library alone. HttpTest starts the cluster."""
+import http.client
+import json
+import os
+import random
+import ssl
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from typing import Any, Iterator
+from urllib.parse import urlencode
+
+TLS = ssl.create_default_context(cafile=os.environ["AUTHORITY"])
+GATEWAYS = os.environ["GATEWAYS"].split(",")
+WRITER = os.environ["WRITER"]
+READER = os.environ["READER"]
+Json = dict[str, Any]
+
+
+class Gateway:
+    def __init__(self) -> None:
+        self.connection = http.client.HTTPSConnection(random.choice(GATEWAYS), context=TLS, timeout=60)
+        self.headers = {"Authorization": "Bearer " + WRITER}
+
+    def close(self) -> None:
+        self.connection.close()
+
+    def send(self, path: str, body: bytes | None = None) -> http.client.HTTPResponse:
+        self.connection.request("GET" if body is None else "POST", "/v1/" + path, body, self.headers)
+        return self.connection.getresponse()
+
+    def ask(self, path: str, body: bytes | None = None) -> Json:
+        response = self.send(path, body)
+        return {"status": response.status, **json.load(response)}
+
+    def get(self, path: str, **query: Any) -> Json:
+        return self.ask(path + "?" + urlencode(query))
+
+    def post(self, path: str, **body: Any) -> Json:
+        return self.ask(path, json.dumps(body).encode())
+
+    def commit(self, *writes: Json, only_if: Any = (), **more: Any) -> Json:
+        return self.post("commit", writes=writes, **{"if": only_if}, **more)
+
+    def entries(self, **query: Any) -> Iterator[Json]:
+        while True:
+            page = self.get("entries", **query)
+            yield from page["entries"]
+            if page["next"] is None:
+                return
+            query["next"] = page["next"]
+
+    def events(self, **query: Any) -> Iterator[Json]:
+        for line in self.send("feed?" + urlencode(query)):
+            if line.startswith(b"data: "):
+                yield json.loads(line[6:])
+
+
+class OverHttp(unittest.TestCase):
+    def setUp(self) -> None:
+        self.hawser = Gateway()
+        self.addCleanup(self.hawser.close)
+        self.share = "yard/" + self.id().rsplit(".test_")[-1]
+        self.assertEqual(self.hawser.post("shares", share=self.share)["status"], 201)
+
+    def at(self, collection: str = "slots", **more: Any) -> Json:
+        return {"share": self.share, "collection": collection, **more}
+
+    def write(self, *writes: Json, **more: Any) -> None:
+        answer = self.hawser.commit(*writes, **more)
+        self.assertEqual(answer.get("outcome"), "committed", answer)
+
+    def test_types(self) -> None:
+        value = {"number": "Ø & ;+1", "arrived": {"$instant": "2027-01-08T13:05:00Z"}, "tons": {"$decimal": "12.50"}}
+        self.write(self.at(key="A 1;+ø", value=value), self.at("links", key=7, value={"$ref": self.at(key="A 1;+ø")}))
+        self.assertEqual(self.hawser.get("entry", **self.at(key="A 1;+ø"))["value"], value)
+        self.assertEqual(self.hawser.get("entry", **self.at("links", keyJson=7))["key"], 7)
+        found = self.hawser.get("find", index="numbers", value=value["number"])["entries"]
+        self.assertEqual([entry["key"] for entry in found], ["A 1;+ø"])
+        twice = self.hawser.commit(self.at(key="B", value=value))
+        self.assertEqual((twice["status"], twice["reason"]), (409, "DUPLICATE"))
+        self.assertEqual(self.hawser.get("shares", prefix="yard/ty")["shares"], [self.share])
+
+    def test_collections(self) -> None:
+        stops = self.at("stops", kind="list")
+        self.write(
+            *({**stops, "op": "append", "key": key, "value": 1} for key in "cab"),
+            *(self.at("moves", kind="counter", op="add", value=amount) for amount in (5, -2)),
+            *(self.at("events", kind="queue", value=text) for text in "zy"),
+            self.at("cranes", kind="set", key=["QC", 1]),
+        )
+        self.write({**stops, "op": "delete", "key": "a"}, {**stops, "key": "c", "value": 2})
+        self.assertEqual(self.hawser.commit({**stops, "key": "a", "value": 3})["status"], 409)
+        self.assertEqual([(e["key"], e["value"]) for e in self.hawser.entries(**stops)], [("c", 2), ("b", 1)])
+        self.assertEqual(self.hawser.get("entry", **self.at("moves", kind="counter"))["value"], 3)
+        self.assertEqual([e["value"] for e in self.hawser.entries(**self.at("events", kind="queue"))], ["z", "y"])
+        self.assertEqual([e["key"] for e in self.hawser.entries(**self.at("cranes", kind="set"))], [["QC", 1]])
+
+    def test_pages(self) -> None:
+        self.write(*(self.at(key=key, value="x" * 1000) for key in range(500)))
+        self.write(*(self.at("rows", kind="list", op="append", key=str(key), value="x" * 1000) for key in range(500)))
+
+        def keys(**query: Any) -> list[int]:
+            return [int(entry["key"]) for entry in self.hawser.entries(**self.at(**query))]
+
+        self.assertEqual(keys(), list(range(500)))
+        self.assertEqual(keys(fromJson=9, toJson=30, limit=4, backwards="true"), list(range(29, 8, -1)))
+        self.assertEqual(keys(fromJson=9, toJson=9), [])
+        self.assertEqual(keys(collection="rows", kind="list"), list(range(500)))
+
+    def test_conditions(self) -> None:
+        def count(times: int) -> None:
+            with closing(Gateway()) as hawser:
+                while times:
+                    seen = hawser.get("entry", **self.at(key="n"))
+                    condition = self.at(key="n", version=seen["version"])
+                    answer = hawser.commit(self.at(key="n", value=seen.get("value", 0) + 1), only_if=[condition])
+                    self.assertIn(answer["status"], (200, 409), answer)
+                    times -= answer["status"] == 200
+
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(count, [10] * 4))
+        self.assertEqual(self.hawser.get("entry", **self.at(key="n"))["value"], 40)
+
+    def test_ids(self) -> None:
+        add = self.at("moves", kind="counter", op="add", value=1)
+        with closing(Gateway()) as other:
+            used, unused = other.get("id")["id"], other.get("id")["id"]
+            self.write(add, id=used)
+            self.assertEqual(other.commit(add, id=used)["outcome"], "refused")
+        self.assertEqual(self.hawser.commit(add, id=used)["outcome"], "refused")
+        self.assertEqual(self.hawser.post("resolve", id=used)["outcome"], "committed")
+        self.assertEqual(self.hawser.post("resolve", id=unused)["outcome"], "nothingWritten")
+        self.assertNotEqual(self.hawser.commit(add, id=unused)["outcome"], "committed")
+        self.assertEqual(self.hawser.get("entry", **self.at("moves", kind="counter"))["value"], 1)
+
+    def test_feed(self) -> None:
+        consumer = {"consumer": "billing", "pattern": self.share}
+        self.write(self.at(key="A", value="one\n\ndata: two"), label="first")
+        with closing(Gateway()) as reader:
+            events = reader.events(**consumer)
+            first = next(events)
+            self.write(self.at(key="A", op="delete"), label="second")
+            second = next(events)
+        self.assertEqual(second["changes"][0]["before"], "one\n\ndata: two")
+        self.write(self.at(key="B", value=1), label="third")
+        self.assertEqual(self.hawser.post("acknowledge", **consumer, position=first["position"])["status"], 200)
+        with closing(Gateway()) as reader:
+            self.assertEqual(next(reader.events(**consumer))["label"], "second")
+        self.hawser.headers["Last-Event-ID"] = second["position"]
+        self.assertEqual(next(self.hawser.events(**consumer))["label"], "third")
+
+    def test_rights(self) -> None:
+        self.hawser.headers["Authorization"] = "Bearer " + READER
+        self.assertEqual(self.hawser.commit(self.at(key="A", value=1))["status"], 403)
+        self.assertEqual(self.hawser.get("entries", **self.at())["status"], 200)
+        self.assertEqual(self.hawser.get("entries", share="payroll", collection="wages")["status"], 403)
+        for headers in ({}, {"Authorization": "Bearer " + READER[:-8]}):
+            self.hawser.headers = headers
+            self.assertEqual(self.hawser.get("entries", **self.at())["status"], 401)
+
+    def test_flaws(self) -> None:
+        good = self.at(key="A", value=1)
+        for answer, status, text in [
+            (self.hawser.commit(good, self.at(key="B")), 400, 'writes[1]: "value" is missing'),
+            (self.hawser.commit(good, only_if=[self.at(key="A")]), 400, '"version"'),
+            (self.hawser.commit(good, iff=[]), 400, '"iff" does not belong'),
+            (self.hawser.commit(good, id="7"), 400, "id"),
+            (self.hawser.commit(good, {**good, "share": "yard/none"}), 404, "yard/none"),
+            (self.hawser.ask("commit", b'{"writes": [], "writes": []}'), 400, "Duplicate"),
+            (self.hawser.ask("commit", b"[" * 100_000), 400, "not JSON"),
+            (self.hawser.ask("commit", b""), 400, "JSON object"),
+            (self.hawser.ask("entry?share=%zz"), 400, "hex"),
+            (self.hawser.get("entry", share="x" * 9000, collection="slots", key="A"), 400, "name"),
+            (self.hawser.get("entries", **self.at(limit=0)), 400, '"limit"'),
+            (self.hawser.get("entries", **self.at(next="00")), 400, '"next"'),
+            (self.hawser.get("feed", consumer="audit", pattern=self.share, after="7"), 400, "position"),
+            (self.hawser.get("commit"), 404, "openapi.json"),
+        ]:
+            with self.subTest(text):
+                self.assertEqual(answer["status"], status, answer)
+                self.assertIn(text, answer["error"])
+        self.assertEqual(list(self.hawser.entries(**self.at())), [])
+        self.assertEqual(self.hawser.ask("commit", json.dumps({"writes": [good]}).encode("utf-16"))["status"], 200)
+        self.hawser.headers["Content-Length"] = str(5 << 20)
+        self.assertEqual(self.hawser.send("commit", b"").status, 413)
+
+    def test_description(self) -> None:
+        for path, methods in self.hawser.get("openapi.json")["paths"].items():
+            for method in methods:
+                answer = getattr(self.hawser, method)(path.removeprefix("/v1/"))
+                self.assertIn(answer["status"], (200, 400), path)
+
+
+unittest.main()

@@ -1,0 +1,83 @@
+package dev.hawser.server.host.http;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.AccessDeniedException;
+import dev.hawser.HawserException;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.NotRetainedException;
+import dev.hawser.Outcome;
+import dev.hawser.Resolution;
+import dev.hawser.ShareDeletedException;
+import dev.hawser.ShareUnavailableException;
+import dev.hawser.UnavailableException;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The status and the body of a response. */
+record Answer(int status, ObjectNode body) {
+    private static final Logger LOG = LoggerFactory.getLogger(Answer.class);
+
+    static ObjectNode object() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+
+    static Answer ok(ObjectNode body) {
+        return new Answer(200, body);
+    }
+
+    static Answer error(int status, String message) {
+        return new Answer(status, object().put("error", message));
+    }
+
+    static Answer ofFailure(Throwable thrown) {
+        Throwable failure = thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        String message = String.valueOf(failure.getMessage());
+        if (failure instanceof NotRetainedException lost) {
+            return new Answer(410, object().put("error", message).put("oldestPosition", lost.oldestPosition()));
+        } else if (failure instanceof AccessDeniedException) {
+            return error(403, message);
+        } else if (failure instanceof NoSuchShareException || failure instanceof ShareDeletedException) {
+            return error(404, message);
+        } else if (failure instanceof UnavailableException || failure instanceof ShareUnavailableException) {
+            return error(503, message);
+        } else if (failure instanceof IllegalArgumentException || failure instanceof HawserException) {
+            return error(400, message);
+        }
+        LOG.error("An HTTP request failed", failure);
+        return error(500, "The gateway failed, and its log says why.");
+    }
+
+    static Answer of(Outcome<?> outcome) {
+        ObjectNode body = object().put("id", outcome.id().toString());
+        if (outcome instanceof Outcome.Committed<?> committed) {
+            return ok(body.put("outcome", "committed").put("time", committed.time()));
+        } else if (outcome instanceof Outcome.Aborted<?> aborted) {
+            body.put("outcome", "aborted").put("reason", aborted.reason().name());
+            if (aborted.conflict() != null) {
+                body.put("share", aborted.conflict().share()).put("key", aborted.conflict().key());
+            }
+            return new Answer(409, body.put("error", "Nothing was written."));
+        } else if (outcome instanceof Outcome.Refused<?> refused) {
+            body.put("outcome", "refused").put("reason", refused.reason().name()).put("error", refused.message());
+            return new Answer(
+                    switch (refused.reason()) {
+                        case INVALID -> 400;
+                        case DENIED -> 403;
+                        case TOO_LARGE -> 413;
+                        case OVERLOADED -> 429;
+                        default -> 503;
+                    },
+                    body.put("retryAfterMillis", refused.retryAfter().toMillis()));
+        }
+        return new Answer(504, body.put("outcome", "unknown").put("error", "It may have committed. Resolve its id."));
+    }
+
+    static Answer of(Resolution resolution) {
+        if (resolution instanceof Resolution.Committed committed) {
+            return ok(object().put("outcome", "committed").put("time", committed.time()));
+        }
+        return ok(object().put("outcome", resolution instanceof Resolution.NothingWritten ? "nothingWritten" : resolution instanceof Resolution.Expired ? "expired" : "unknown"));
+    }
+}

@@ -1,0 +1,141 @@
+package dev.hawser.server.host.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.collections.ObjectVersions;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.view.CountedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.server.json.JsonEntry;
+import dev.hawser.server.json.TypedJson;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** One transaction that is given as conditions and writes. All of it is checked before anything is sent. */
+final class CommitRequest {
+    /** Each takes a round trip. */
+    private static final int MAX_CONDITIONS = 100;
+
+    private static final int MAX_WRITES = 10_000;
+    private static final int MAX_SHARES = 100;
+
+    private final TransactionOptions options;
+    private final List<Consumer<Transaction>> steps = new ArrayList<>();
+    private final Set<String> names = new LinkedHashSet<>();
+    private final Map<String, ShareIdentity> shares = new ConcurrentHashMap<>();
+
+    CommitRequest(Arguments body) {
+        body.only("id", "label", "if", "writes");
+        TransactionOptions labelled = TransactionOptions.labelled(body.text("label", "")).untilDurable();
+        options = body.has("id") ? labelled.withId(TransactionId.parse(body.text("id"))) : labelled;
+        addAll("if", body.list("if", MAX_CONDITIONS), this::addCondition);
+        List<Arguments> writes = body.list("writes", MAX_WRITES);
+        TypedJson.require(!writes.isEmpty(), "\"writes\" must have at least one write");
+        addAll("writes", writes, this::addWrite);
+        TypedJson.require(names.size() <= MAX_SHARES, "a commit may name " + MAX_SHARES + " shares at most");
+    }
+
+    CompletableFuture<Answer> run(HawserClient hawser) {
+        return CompletableFuture.allOf(names.stream()
+                        .map(name -> hawser.remoteAsync(name).thenAccept(share -> shares.put(name, ((CountedShare) share).identity())))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(found -> hawser.runAsync(options, tx -> steps.forEach(step -> step.accept(tx))))
+                .thenApply(Answer::of);
+    }
+
+    private static void addAll(String name, List<Arguments> parts, Consumer<Arguments> add) {
+        for (int i = 0; i < parts.size(); i++) {
+            try {
+                add.accept(parts.get(i));
+            } catch (IllegalArgumentException flaw) {
+                throw new IllegalArgumentException(name + "[" + i + "]: " + flaw.getMessage(), flaw);
+            }
+        }
+    }
+
+    private void addCondition(Arguments condition) {
+        JsonNode version = condition.members().path("version");
+        TypedJson.require(version.isTextual() || version.isNull(), "\"version\" must be that of a read, or null for an entry that must be absent");
+        JsonEntry place = JsonEntry.ofPlace(condition.members().without("version"));
+        add(place, share -> ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue()));
+    }
+
+    private void addWrite(Arguments write) {
+        String operation = switch (write.text("kind", "map")) {
+            case "counter" -> write.choice("op", "put", "add", "delete");
+            case "queue" -> write.choice("op", "append");
+            case "list" -> write.choice("op", "put", "append", "delete");
+            default -> write.choice("op", "put", "delete");
+        };
+        write.members().remove("op");
+        JsonEntry entry = operation.equals("delete") ? JsonEntry.ofPlace(write.members()) : JsonEntry.of(write.members());
+        CollectionKey collection = entry.collection();
+        if (collection == null) {
+            throw new IllegalArgumentException("\"collection\" is missing");
+        }
+        var unused = Reference.replaceAll(entry.object(), reference -> {
+            if (reference.generation() == TypedJson.CURRENT_GENERATION) {
+                names.add(reference.share());
+            }
+            return reference;
+        });
+        Key key = Objects.requireNonNull(entry.key());
+        if (collection.kind() == CollectionKind.LIST) {
+            add(entry, share -> order(share, operation, collection, key));
+        }
+        add(entry, share -> share.write(switch (operation) {
+            case "delete" -> new Change.Delete(key);
+            case "add" -> new Change.Add(key, Counter.valueOf(entry.object()));
+            default -> collection.kind() == CollectionKind.QUEUE ? new Write.Append(key, objectOf(entry)) : new Change.Put(key, objectOf(entry));
+        }));
+    }
+
+    /** Keeps a list's order in step with its values: only an element that is there can be replaced, and only one that is not appended. */
+    private static void order(ShareWriter share, String operation, CollectionKey list, Key key) {
+        TypedJson.require(share.writesTo(key).isEmpty(), "a commit may write an element of a list only once");
+        Key element = Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
+        if (operation.equals("delete")) {
+            share.write(new Write.Unplace(list.prefix(), element));
+            return;
+        }
+        share.guard(new Guard.Presence(key, operation.equals("put")));
+        if (operation.equals("append")) {
+            share.write(new Write.Place(list.prefix(), element, Write.Where.LAST, Key.EMPTY, false));
+        }
+    }
+
+    private byte[] objectOf(JsonEntry entry) {
+        return Reference.replaceAll(entry.object(), reference -> reference.generation() == TypedJson.CURRENT_GENERATION
+                ? new Reference(reference.share(), shareNamed(reference.share()).generation(), reference.key())
+                : reference);
+    }
+
+    private void add(JsonEntry entry, Consumer<ShareWriter> step) {
+        names.add(entry.share());
+        steps.add(tx -> step.accept(Raw.writer(tx, shareNamed(entry.share()))));
+    }
+
+    private ShareIdentity shareNamed(String name) {
+        return Objects.requireNonNull(shares.get(name));
+    }
+}

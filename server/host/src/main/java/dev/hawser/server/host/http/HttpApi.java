@@ -1,0 +1,191 @@
+package dev.hawser.server.host.http;
+
+import dev.hawser.AccessDeniedException;
+import dev.hawser.ConnectionState;
+import dev.hawser.client.ClientSettings;
+import dev.hawser.client.ClientTuning;
+import dev.hawser.client.Connector;
+import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.net.ClientExecutors;
+import dev.hawser.net.NettyLoop;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests of one connection, one at a time. JSON is read and written by workers, and not by the lane. */
+public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> {
+    public static final String PREFIX = "/v1/";
+    public static final int MAX_BODY_BYTES = 4 << 20;
+
+    static final Executor WORKERS = ClientExecutors.forWork();
+
+    private static final Duration DEADLINE = Duration.ofSeconds(10);
+    private static final int IDLE_SECONDS = 120;
+    private static final int MAX_PARAMETERS = 100;
+
+    private final NettyLoop lane;
+    private final Function<Link, Link.Listener> acceptor;
+    private final IntConsumer onRequest;
+    private @Nullable HawserClient client;
+    private String token = "";
+
+    /**
+     * Is made for a connection of the lane.
+     *
+     * @param acceptor starts a session, on the lane's loop
+     * @param onRequest is told the size of each whole request's body
+     */
+    public HttpApi(NettyLoop lane, Function<Link, Link.Listener> acceptor, IntConsumer onRequest) {
+        this.lane = lane;
+        this.acceptor = acceptor;
+        this.onRequest = onRequest;
+    }
+
+    public void addTo(ChannelPipeline pipeline) {
+        pipeline.addLast(
+                new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
+                new HttpServerKeepAliveHandler(),
+                new HttpObjectAggregator(MAX_BODY_BYTES, true),
+                new FlowControlHandler(),
+                this);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        Channel channel = context.channel();
+        if (!channel.isActive()) {
+            return;
+        }
+        channel.config().setAutoRead(false);
+        onRequest.accept(request.content().readableBytes());
+        var address = new QueryStringDecoder(request.uri(), StandardCharsets.UTF_8, true, MAX_PARAMETERS, true);
+        String route = request.method() + " " + address.rawPath();
+        if (request.decoderResult().isFailure()) {
+            respond(channel, Answer.error(400, "This is not a well-formed HTTP request."), false);
+            return;
+        } else if (route.equals("GET /v1/openapi.json")) {
+            WORKERS.execute(() -> respond(channel, description(), false));
+            return;
+        }
+        byte[] body = request.method().equals(HttpMethod.POST) ? ByteBufUtil.getBytes(request.content()) : null;
+        String lastEventId = request.headers().get("Last-Event-ID");
+        HawserClient hawser = clientFor(channel, request.headers().get(HttpHeaderNames.AUTHORIZATION, "").replaceFirst("(?i)^Bearer +", ""));
+        hawser.connected()
+                .copy()
+                .orTimeout(DEADLINE.toSeconds(), TimeUnit.SECONDS)
+                .thenComposeAsync(
+                        connected -> new Routes(hawser, channel).answer(route, body == null ? Arguments.ofQuery(address) : Arguments.of(Arguments.parse(body)), lastEventId),
+                        WORKERS)
+                .whenCompleteAsync((answer, failure) -> {
+                    boolean isAdmitted = hawser.connected().isDone() && !hawser.connected().isCompletedExceptionally();
+                    respond(channel, failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure), isAdmitted);
+                }, WORKERS);
+    }
+
+    private static Answer refusal(Throwable failure) {
+        return failure.getCause() instanceof AccessDeniedException denied
+                ? Answer.error(401, denied.getMessage() + " Send it as 'Authorization: Bearer TOKEN'.")
+                : Answer.error(503, "This gateway cannot serve now. Nothing was done, so try another.");
+    }
+
+    /** A proxy may send the requests of several callers over one connection. A session also ends when its token expires or is revoked. */
+    private HawserClient clientFor(Channel channel, String wanted) {
+        if (client != null && token.equals(wanted) && client.state() == ConnectionState.CONNECTED) {
+            return client;
+        }
+        closeClient();
+        token = wanted;
+        var settings = new ClientSettings(
+                List.of(String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "")),
+                DEADLINE,
+                DEADLINE,
+                () -> wanted,
+                /* tls= */ false,
+                /* trustedCertificates= */ null,
+                WORKERS,
+                WORKERS,
+                /* learnsGateways= */ false,
+                /* takesShortcuts= */ false,
+                /* operator= */ false,
+                ClientTuning.DEFAULT);
+        client = Connector.start(settings, List.of(), loop -> new InnerDialer(loop, lane, acceptor), () -> false);
+        return client;
+    }
+
+    private static Answer description() {
+        try (InputStream file = Objects.requireNonNull(HttpApi.class.getResourceAsStream("openapi.json"))) {
+            return Answer.ok(Arguments.of(Arguments.parse(file.readAllBytes())).members());
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
+        }
+    }
+
+    /** Only a caller whose token has been accepted may keep its connection. */
+    private static void respond(Channel channel, Answer answer, boolean mayStay) {
+        byte[] body = (answer.body() + "\n").getBytes(StandardCharsets.UTF_8);
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        if (answer.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        HttpUtil.setKeepAlive(response, mayStay);
+        channel.writeAndFlush(response).addListener(written -> channel.config().setAutoRead(mayStay));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closeClient();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        context.close();
+    }
+
+    private void closeClient() {
+        if (client != null) {
+            client.close();
+        }
+    }
+}

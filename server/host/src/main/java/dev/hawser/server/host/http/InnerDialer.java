@@ -1,0 +1,71 @@
+package dev.hawser.server.host.http;
+
+import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.runtime.Loop;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a client to a lane of the same process, without a socket. The address is that of the caller, for the access log. */
+record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener> acceptor) implements Dialer {
+    @Override
+    public Link dial(String address, Link.Listener listener) {
+        var atClient = new End(clientLoop, address);
+        var atLane = new End(laneLoop, address);
+        atClient.other = atLane;
+        atLane.other = atClient;
+        atClient.listener = listener;
+        laneLoop.execute(() -> atLane.listener = acceptor.apply(atLane));
+        return atClient;
+    }
+
+    /** It needs no limit of its own, as the client serves one request at a time. */
+    private static final class End implements Link {
+        private final Loop loop;
+        private final String address;
+        private End other = this;
+        private @Nullable Listener listener;
+        private boolean closed;
+
+        End(Loop loop, String address) {
+            this.loop = loop;
+            this.address = address;
+        }
+
+        private void tell(Consumer<Listener> event) {
+            loop.execute(() -> {
+                if (!closed && listener != null) {
+                    event.accept(listener);
+                }
+            });
+        }
+
+        @Override
+        public void send(byte[] message) {
+            other.tell(hearer -> hearer.onMessage(message));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            other.tell(hearer -> {
+                other.closed = true;
+                hearer.onClosed("the other side has closed the connection");
+            });
+        }
+
+        @Override
+        public boolean isCongested() {
+            return false;
+        }
+
+        @Override
+        public void setReading(boolean reading) {}
+
+        @Override
+        public String remoteAddress() {
+            return address;
+        }
+    }
+}

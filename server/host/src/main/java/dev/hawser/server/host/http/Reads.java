@@ -1,0 +1,169 @@
+package dev.hawser.server.host.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.UnavailableException;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.collections.ObjectVersions;
+import dev.hawser.client.collections.StoredMatch;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.PartialCopy;
+import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.kernel.values.Values;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.json.JsonEntry;
+import dev.hawser.server.json.TypedJson;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests that read entries. Each answer is of one moment, which has every commit that was confirmed before the request. */
+record Reads(HawserClient hawser) {
+    static final TypedJson VALUES = new TypedJson(Reference::generation);
+
+    private static final int MAX_LIST_BYTES = 8 << 20;
+    private static final int LIST_TRIES = 8;
+
+    CompletableFuture<Answer> entry(Arguments query) {
+        query.only("share", "collection", "kind", "key", "keyJson");
+        String share = query.text("share");
+        Key key = keyOf(query, query.typed("key"));
+        return fetch(share, Selection.of(key)).thenApply(fetched -> {
+            byte[] object = pagesOf(share, List.of(fetched)).get(key);
+            return object == null
+                    ? new Answer(404, Answer.object().put("error", "There is no such entry.").putNull("version"))
+                    : Answer.ok(toJson(share, key, object));
+        });
+    }
+
+    CompletableFuture<Answer> entries(Arguments query) {
+        query.only("share", "collection", "kind", "from", "fromJson", "to", "toJson", "limit", "backwards", "next");
+        String share = query.text("share");
+        CollectionKey list = CollectionKey.of(query.text("collection"), CollectionKind.LIST);
+        if (query.choice("kind", "map", "set", "counter", "queue", "list").equals("list")) {
+            query.only("share", "collection", "kind");
+            return list(share, Selection.of(list.range()), new ArrayList<>(), LIST_TRIES);
+        }
+        String limit = query.text("limit", "1000");
+        TypedJson.require(limit.matches("[1-9][0-9]{0,8}"), "\"limit\" must be a number from 1 to 999999999");
+        boolean backwards = query.choice("backwards", "false", "true").equals("true");
+        KeyRange range = rangeOf(query, list.namesakes(), backwards);
+        if (range == null) {
+            return CompletableFuture.completedFuture(page(List.of(), null));
+        }
+        var selection = new Selection(range, Integer.parseInt(limit), backwards);
+        return fetch(share, selection).thenApply(fetched -> {
+            Pages pages = pagesOf(share, List.of(fetched));
+            TypedJson.require(pages.firstIn(list.range()) == null, "a list is read whole, with kind=list");
+            List<ObjectNode> entries = entriesIn(share, pages);
+            if (backwards) {
+                Collections.reverse(entries);
+            }
+            KeyRange rest = selection.after(fetched.extract().range());
+            return page(entries, rest == null ? null : backwards ? rest.to() : rest.from());
+        });
+    }
+
+    CompletableFuture<Answer> find(Arguments query) {
+        JsonNode value = query.only("index", "value", "valueJson").typed("value");
+        if (value == null) {
+            throw new IllegalArgumentException("\"value\" is missing");
+        }
+        return hawser.findEncodedAsync(query.text("index"), TypedJson.toValue(value)).thenApply(matches -> {
+            ObjectNode body = Answer.object();
+            ArrayNode entries = body.putArray("entries");
+            matches.forEach(match -> {
+                Hit hit = ((StoredMatch) match).hit();
+                entries.add(toJson(hit.share(), hit.key(), Values.copy(hit.object())));
+            });
+            return Answer.ok(body);
+        });
+    }
+
+    /** Only a bound tells the type of the keys. Without one, the range has all collections of the name. */
+    private static @Nullable KeyRange rangeOf(Arguments query, KeyRange namesakes, boolean backwards) {
+        Key from = boundOf(query, "from");
+        Key to = boundOf(query, "to");
+        Key bound = from != null ? from : to;
+        KeyRange all = bound == null ? namesakes : Objects.requireNonNull(CollectionKey.owning(bound)).range();
+        TypedJson.require(to == null || all.contains(to), "\"from\" and \"to\" must be of one type");
+        from = from == null ? all.from() : from;
+        to = to == null ? all.to() : to;
+        if (query.has("next")) {
+            Key next = Key.wrap(HexFormat.of().parseHex(query.text("next")));
+            TypedJson.require(from.compareTo(next) <= 0 && next.compareTo(to) <= 0, "\"next\" is from another request");
+            from = backwards ? from : next;
+            to = backwards ? next : to;
+        }
+        return from.compareTo(to) < 0 ? new KeyRange(from, to) : null;
+    }
+
+    private static @Nullable Key boundOf(Arguments query, String name) {
+        JsonNode bound = query.typed(name);
+        return bound == null ? null : keyOf(query, bound);
+    }
+
+    private static Key keyOf(Arguments query, @Nullable JsonNode key) {
+        ObjectNode place = query.members().deepCopy().retain("share", "collection", "kind");
+        return Objects.requireNonNull(JsonEntry.ofPlace(key == null ? place : place.set("key", key)).key());
+    }
+
+    /** A list's order and its values lie apart, so all its pages must hold at one time. */
+    private CompletableFuture<Answer> list(String share, Selection whole, List<ToProcess.Fetched> pages, int tries) {
+        KeyRange rest = pages.isEmpty() ? whole.range() : whole.after(pages.get(pages.size() - 1).extract().range());
+        if (rest == null) {
+            return CompletableFuture.completedFuture(page(entriesIn(share, pagesOf(share, pages)), null));
+        } else if (tries == 0) {
+            throw new UnavailableException("The list is long, and changes too often to be read whole.");
+        }
+        int bytes = pages.stream().mapToInt(page -> page.extract().objects().length()).sum();
+        TypedJson.require(bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
+        return fetch(share, Selection.of(rest)).thenCompose(page -> {
+            pages.add(page);
+            ToProcess.Fetched first = pages.get(0);
+            return page.generation() == first.generation() && page.extract().holdsAt(first.extract().through())
+                    ? list(share, whole, pages, tries)
+                    : list(share, whole, new ArrayList<>(), tries - 1);
+        });
+    }
+
+    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection) {
+        return hawser.feeds().fetcher().fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection).thenApplyAsync(fetched -> fetched, HttpApi.WORKERS);
+    }
+
+    private static Pages pagesOf(String share, List<ToProcess.Fetched> pages) {
+        var copy = new PartialCopy(new ShareIdentity(share, pages.get(0).generation()));
+        pages.forEach(page -> copy.add(page.extract()));
+        return copy.copy().pages();
+    }
+
+    private static List<ObjectNode> entriesIn(String share, Pages pages) {
+        List<ObjectNode> entries = new ArrayList<>();
+        InOrder.visit(pages, KeyRange.ORDINARY, (key, object) -> entries.add(toJson(share, key, object)));
+        return entries;
+    }
+
+    private static ObjectNode toJson(String share, Key key, byte[] object) {
+        return JsonEntry.toJson(share, key, object, VALUES).put("version", ObjectVersions.of(object));
+    }
+
+    private static Answer page(List<ObjectNode> entries, @Nullable Key next) {
+        ObjectNode body = Answer.object();
+        body.putArray("entries").addAll(entries);
+        return Answer.ok(body.put("next", next == null ? null : HexFormat.of().formatHex(next.bytes())));
+    }
+}

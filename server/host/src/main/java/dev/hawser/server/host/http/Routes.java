@@ -1,0 +1,74 @@
+package dev.hawser.server.host.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.Feed;
+import dev.hawser.NoSuchShareException;
+import dev.hawser.Share;
+import dev.hawser.TransactionId;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.feed.FeedReader;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each request to the code that answers it. {@code openapi.json} describes the same routes. */
+record Routes(HawserClient hawser, Channel channel) {
+    CompletableFuture<Answer> answer(String route, Arguments arguments, @Nullable String lastEventId) {
+        return switch (route) {
+            case "GET /v1/shares" -> list(arguments.only("prefix").text("prefix", ""));
+            case "POST /v1/shares" -> create(arguments.only("share").text("share"));
+            case "GET /v1/entry" -> new Reads(hawser).entry(arguments);
+            case "GET /v1/entries" -> new Reads(hawser).entries(arguments);
+            case "GET /v1/find" -> new Reads(hawser).find(arguments);
+            case "GET /v1/id" -> CompletableFuture.completedFuture(Answer.ok(Answer.object().put("id", hawser.newTransactionId().toString())));
+            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser);
+            case "POST /v1/resolve" -> hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id"))).thenApply(Answer::of);
+            case "GET /v1/feed" -> follow(arguments.only("consumer", "pattern", "start", "after"), lastEventId);
+            case "POST /v1/acknowledge" -> acknowledge(arguments.only("consumer", "pattern", "position"));
+            default -> CompletableFuture.completedFuture(Answer.error(404, "There is no " + route + ". See /v1/openapi.json."));
+        };
+    }
+
+    private CompletableFuture<Answer> list(String prefix) {
+        return hawser.listAsync(prefix).thenApply(names -> {
+            ObjectNode body = Answer.object();
+            names.forEach(body.putArray("shares")::add);
+            return Answer.ok(body);
+        });
+    }
+
+    /** Looks first, as creating a share that exists would download it. */
+    private CompletableFuture<Answer> create(String name) {
+        ObjectNode body = Answer.object().put("share", name);
+        return hawser.remoteAsync(name)
+                .thenApply(share -> Answer.ok(body))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
+                        ? hawser.createAsync(List.of(name)).thenApply(shares -> {
+                            shares.forEach(Share::close);
+                            return new Answer(201, body);
+                        })
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Once the stream has begun, it is the whole answer, and so the future never completes. */
+    private CompletableFuture<Answer> follow(Arguments query, @Nullable String lastEventId) {
+        return open(query).thenCompose(feed -> {
+            if (lastEventId != null || query.has("after")) {
+                feed.seek(lastEventId != null ? lastEventId : query.text("after"));
+            }
+            new EventStream(channel, feed).start();
+            return new CompletableFuture<>();
+        });
+    }
+
+    private CompletableFuture<Answer> acknowledge(Arguments body) {
+        String position = body.text("position");
+        return open(body).thenCompose(feed -> feed.acknowledgeAsync(position)).thenApply(kept -> Answer.ok(Answer.object()));
+    }
+
+    private CompletableFuture<FeedReader> open(Arguments arguments) {
+        Feed.Start start = arguments.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
+        return hawser.feeds().open(arguments.text("consumer"), arguments.text("pattern"), start);
+    }
+}
