@@ -28,8 +28,8 @@ public final class InitCommand extends PrintingCommand {
             names = "--groups",
             paramLabel = "N",
             description =
-                    "Data groups. One is fastest, until its leader has too much to do. Without it: 1, but 12 for six stores or more.")
-    private @Nullable Integer groups;
+                    "Data groups. One is fastest, until its leader has too much to do.")
+    private int groups = 1;
 
     @Option(
             names = "--placement",

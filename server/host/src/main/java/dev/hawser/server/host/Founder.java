@@ -19,27 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates a cluster. That is always an operator's decision: empty disks alone could be a cluster that lost its data. */
 public final class Founder {
-    /**
-     * One group leaves half of so many stores idle, and on small machines its leader cannot carry what they can together
-     * (journal/one-log/many-machines.md).
-     */
-    private static final int MANY_STORES = 6;
-
-    private static final int GROUPS_FOR_MANY_STORES = 12;
-
     private Founder() {}
 
     /**
      * Writes a new cluster's directory to one server's empty data folder. Its members are that server and its seeds.
      *
-     * @param groups how many groups hold shares, or null to go by the number of stores
+     * @param groups how many groups hold shares
      * @param zones the zones of the other members by id, as far as they have any
      * @throws StartupException if the folder is in use, or the numbers don't fit together
      */
     public static Founding found(
             ServerConfig config,
             int replicas,
-            @Nullable Integer groups,
+            int groups,
             SharePlacement placement,
             Map<Integer, String> zones,
             boolean forRestore) {
@@ -48,14 +40,12 @@ public final class Founder {
                 .forEach((id, address) ->
                         members.put(id, new Member(id, address, true, true, zones.getOrDefault(id, ""))));
         members.put(config.id(), config.member());
-        long stores = members.values().stream().filter(Member::store).count();
-        int groupCount = groups != null ? groups : stores < MANY_STORES ? 1 : GROUPS_FOR_MANY_STORES;
         try {
             var random = new SecureRandom();
             long cluster = random.nextLong(1, Long.MAX_VALUE);
             var secret = new Secret(random.nextLong(), random.nextLong());
             var founding = new Founding(
-                    cluster, List.copyOf(members.values()), replicas, groupCount, placement, forRestore, secret);
+                    cluster, List.copyOf(members.values()), replicas, groups, placement, forRestore, secret);
             requireRoom(config, founding);
             try (FileDisk disk = FileDisk.lock(config.data())) {
                 Server.found(disk, founding);
