@@ -155,8 +155,8 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(self.hawser.commit(self.at(key="A", value=1))["status"], 403)
         self.assertEqual(self.hawser.get("entries", **self.at())["status"], 200)
         self.assertEqual(self.hawser.get("entries", share="payroll", collection="wages")["status"], 403)
-        for headers in ({}, {"Authorization": "Bearer " + READER[:-8]}):
-            self.hawser.headers = headers
+        for header in ("Cookie", "Authorization"):
+            self.hawser.headers = {header: "Bearer " + READER[:-8]}
             self.assertEqual(self.hawser.get("entries", **self.at())["status"], 401)
 
     def test_flaws(self) -> None:

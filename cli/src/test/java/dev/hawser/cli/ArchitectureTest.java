@@ -71,8 +71,15 @@ class ArchitectureTest {
         layer(CLIENT, KERNEL, NET);
         layer(REPLICATION, KERNEL);
         layer(SERVER, KERNEL, NET, REPLICATION, CLIENT);
-        noClasses().that().resideInAnyPackage(SERVER).and().resideOutsideOfPackage("dev.hawser.server.host.http")
-                .should().dependOnClassesThat().resideInAnyPackage(CLIENT).check(HAWSER);
+        noClasses()
+                .that()
+                .resideInAnyPackage(SERVER)
+                .and()
+                .resideOutsideOfPackage("dev.hawser.server.host.http")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(CLIENT)
+                .check(HAWSER);
     }
 
     @Test

@@ -2,32 +2,20 @@ package dev.hawser.cli;
 
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hawser.ConnectionState;
+
 import dev.hawser.Hawser;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import dev.hawser.Ref;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.Objects;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
 class HttpTest {
@@ -37,7 +25,21 @@ class HttpTest {
     void pythonUsesASecuredCluster() throws Exception {
         try (var cluster = TestCluster.start(ClusterPlan.servers(3).groups(2).secured())) {
             TrialSecurity security = cluster.folder().security().orElseThrow();
-            hawser("index", "create", "--unique", "numbers", "yard/types", "slots", "number", "-c", cluster.addresses(), "--trust", security.authority(), "--token-file", security.adminTokenFile()).succeeded();
+            hawser(
+                            "index",
+                            "create",
+                            "--unique",
+                            "numbers",
+                            "yard/types",
+                            "slots",
+                            "number",
+                            "-c",
+                            cluster.addresses(),
+                            "--trust",
+                            security.authority(),
+                            "--token-file",
+                            security.adminTokenFile())
+                    .succeeded();
             var command = new ProcessBuilder("python3", "src/test/python/over_http.py").redirectErrorStream(true);
             command.environment().put("GATEWAYS", cluster.addresses());
             command.environment().put("AUTHORITY", security.authority().toString());
@@ -49,8 +51,12 @@ class HttpTest {
 
             Hawser planner = cluster.connect();
             assertThat(planner.open("yard/types").map("slots", Container.class).values(planner.snapshot()))
-                    .containsExactly(new Container("Ø & ;+1", Instant.parse("2027-01-08T13:05:00Z"), new BigDecimal("12.50")));
-            assertThat(planner.open("yard/collections").list("stops", Integer.class).values(planner.snapshot())).containsExactly(2, 1);
+                    .containsExactly(
+                            new Container("Ø & ;+1", Instant.parse("2027-01-08T13:05:00Z"), new BigDecimal("12.50")));
+            assertThat(planner.open("yard/collections")
+                            .list("stops", Integer.class)
+                            .values(planner.snapshot()))
+                    .containsExactly(2, 1);
         }
     }
 
@@ -58,9 +64,12 @@ class HttpTest {
     void withoutSecurityPagesOfOtherSitesAreKeptOut() throws IOException {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1))) {
             String list = "GET /v1/shares HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
-            String create = "POST /v1/shares HTTP/1.1\r\nContent-Length: 16\r\nHost: localhost\r\n\r\n{\"share\":\"yard\"}";
-            assertThat(send(cluster, list.replace("localhost", "rebound.example"))).startsWith("HTTP/1.1 403");
-            assertThat(send(cluster, create.replace("Host:", "Origin: https://other.example\r\nHost:"))).startsWith("HTTP/1.1 403");
+            String create =
+                    "POST /v1/shares HTTP/1.1\r\nContent-Length: 16\r\nHost: localhost\r\n\r\n{\"share\":\"yard\"}";
+            assertThat(send(cluster, list.replace("localhost", "rebound.example")))
+                    .startsWith("HTTP/1.1 403");
+            assertThat(send(cluster, create.replace("Host:", "Origin: https://other.example\r\nHost:")))
+                    .startsWith("HTTP/1.1 403");
             assertThat(send(cluster, list)).endsWith("{\"shares\":[]}\n");
             assertThat(send(cluster, create + list)).startsWith("HTTP/1.1 201").endsWith("{\"shares\":[\"yard\"]}\n");
         }

@@ -1,19 +1,12 @@
 package dev.hawser.cli.data;
 
-import dev.hawser.client.feed.CommitJson;
-import dev.hawser.FeedChange;
-import dev.hawser.FeedCommit;
 import dev.hawser.Share;
 import dev.hawser.ShareInspector;
 import dev.hawser.client.collections.JsonInspector;
-import dev.hawser.client.collections.RecordedChange;
+import dev.hawser.client.feed.CommitJson;
 import dev.hawser.kernel.values.Json;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.TypedJson;
-import java.util.Locale;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How commands print values and commits. */
@@ -30,6 +23,6 @@ final class ValueFormat {
     }
 
     CommitJson commits() {
- return new CommitJson(this::show);
-}
+        return new CommitJson(this::show);
+    }
 }

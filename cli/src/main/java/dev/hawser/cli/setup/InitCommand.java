@@ -27,8 +27,7 @@ public final class InitCommand extends PrintingCommand {
     @Option(
             names = "--groups",
             paramLabel = "N",
-            description =
-                    "Data groups. One is fastest, until its leader has too much to do.")
+            description = "Data groups. One is fastest, until its leader has too much to do.")
     private int groups = 1;
 
     @Option(

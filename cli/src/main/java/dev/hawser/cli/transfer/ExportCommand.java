@@ -1,6 +1,5 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.client.collections.InOrder;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.hawser.Hawser;
 import dev.hawser.cli.backup.Copies;
@@ -8,6 +7,7 @@ import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.KeyRange;

@@ -1,10 +1,10 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.client.collections.InOrder;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;

@@ -1,6 +1,7 @@
 package dev.hawser.cli.formats;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.wire.Message;
@@ -113,6 +114,10 @@ final class Specimens {
                     Stream.generate(() -> random.nextInt(300))
                             .limit(random.nextInt(3))
                             .toList());
+        } else if (kind == Returned.class) {
+            return random.nextBoolean()
+                    ? Returned.NONE
+                    : Returned.of(new TreeMap<>(Map.of(3, (byte[]) make(byte[].class))));
         } else if (kind == Secret.class) {
             return new Secret((long) make(long.class), (long) make(long.class));
         } else if (kind == Message.class) {

@@ -1,12 +1,10 @@
 package dev.hawser.client;
 
-import dev.hawser.kernel.runtime.Dialer;
-import java.util.function.Function;
-import java.util.function.BooleanSupplier;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.OutcomeListener;
 import dev.hawser.UnavailableException;
+import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.net.ClientLoops;
 import dev.hawser.net.NettyDialer;
 import dev.hawser.net.NettyLoop;
@@ -18,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,8 @@ public final class Connector {
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
         SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
-        HawserClient client = start(settings, outcomeListeners, loop -> new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
+        HawserClient client = start(
+                settings, outcomeListeners, loop -> new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;
@@ -52,11 +53,14 @@ public final class Connector {
     }
 
     /** Starts to connect, and does not wait. */
-    public static HawserClient start(ClientSettings settings, List<OutcomeListener> outcomeListeners, Function<NettyLoop, Dialer> dialer, BooleanSupplier mayBlock) {
+    public static HawserClient start(
+            ClientSettings settings,
+            List<OutcomeListener> outcomeListeners,
+            Function<NettyLoop, Dialer> dialer,
+            BooleanSupplier mayBlock) {
         NettyLoop loop = ClientLoops.acquire();
         try {
-            var client = new HawserClient(
-                    settings, loop, dialer.apply(loop), mayBlock, outcomeListeners);
+            var client = new HawserClient(settings, loop, dialer.apply(loop), mayBlock, outcomeListeners);
             Consumer<Throwable> onDeath = client::onLoopDied;
             loop.addDeathListener(onDeath);
             CompletableFuture<Void> released = client.closed().thenRun(() -> {

@@ -2,17 +2,13 @@ package dev.hawser.client.feed;
 
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
-import dev.hawser.Share;
-import dev.hawser.ShareInspector;
-import dev.hawser.client.collections.JsonInspector;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.values.Json;
-import dev.hawser.kernel.values.Reference;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 
 /** Shows the commits of a feed as JSON, given how to show an object. */
 public record CommitJson(Function<byte[], String> show) {

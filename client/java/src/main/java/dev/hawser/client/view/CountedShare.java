@@ -28,8 +28,8 @@ public final class CountedShare implements Share {
     }
 
     public ShareIdentity identity() {
- return identity;
- }
+        return identity;
+    }
 
     @Override
     public String name() {

@@ -15,7 +15,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Creates a cluster. That is always an operator's decision: empty disks alone could be a cluster that lost its data. */
 public final class Founder {

@@ -32,7 +32,8 @@ record Answer(int status, ObjectNode body) {
     }
 
     static Answer ofFailure(Throwable thrown) {
-        Throwable failure = thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        Throwable failure =
+                thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
         String message = String.valueOf(failure.getMessage());
         if (failure instanceof NotRetainedException lost) {
             return new Answer(410, object().put("error", message).put("oldestPosition", lost.oldestPosition()));
@@ -56,11 +57,14 @@ record Answer(int status, ObjectNode body) {
         } else if (outcome instanceof Outcome.Aborted<?> aborted) {
             body.put("outcome", "aborted").put("reason", aborted.reason().name());
             if (aborted.conflict() != null) {
-                body.put("share", aborted.conflict().share()).put("key", aborted.conflict().key());
+                body.put("share", aborted.conflict().share())
+                        .put("key", aborted.conflict().key());
             }
             return new Answer(409, body.put("error", "Nothing was written."));
         } else if (outcome instanceof Outcome.Refused<?> refused) {
-            body.put("outcome", "refused").put("reason", refused.reason().name()).put("error", refused.message());
+            body.put("outcome", "refused")
+                    .put("reason", refused.reason().name())
+                    .put("error", refused.message());
             return new Answer(
                     switch (refused.reason()) {
                         case INVALID -> 400;
@@ -78,6 +82,10 @@ record Answer(int status, ObjectNode body) {
         if (resolution instanceof Resolution.Committed committed) {
             return ok(object().put("outcome", "committed").put("time", committed.time()));
         }
-        return ok(object().put("outcome", resolution instanceof Resolution.NothingWritten ? "nothingWritten" : resolution instanceof Resolution.Expired ? "expired" : "unknown"));
+        return ok(object().put(
+                        "outcome",
+                        resolution instanceof Resolution.NothingWritten
+                                ? "nothingWritten"
+                                : resolution instanceof Resolution.Expired ? "expired" : "unknown"));
     }
 }

@@ -39,7 +39,9 @@ record Arguments(ObjectNode members) {
         try {
             return JSON.readTree(json);
         } catch (IOException unreadable) {
-            String flaw = unreadable instanceof JsonProcessingException known ? known.getOriginalMessage() : unreadable.getMessage();
+            String flaw = unreadable instanceof JsonProcessingException known
+                    ? known.getOriginalMessage()
+                    : unreadable.getMessage();
             throw new IllegalArgumentException("this is not JSON: " + flaw, unreadable);
         }
     }

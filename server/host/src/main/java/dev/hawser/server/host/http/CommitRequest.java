@@ -46,7 +46,8 @@ final class CommitRequest {
 
     CommitRequest(Arguments body) {
         body.only("id", "label", "if", "writes");
-        TransactionOptions labelled = TransactionOptions.labelled(body.text("label", "")).untilDurable();
+        TransactionOptions labelled =
+                TransactionOptions.labelled(body.text("label", "")).untilDurable();
         options = body.has("id") ? labelled.withId(TransactionId.parse(body.text("id"))) : labelled;
         addAll("if", body.list("if", MAX_CONDITIONS), this::addCondition);
         List<Arguments> writes = body.list("writes", MAX_WRITES);
@@ -57,7 +58,8 @@ final class CommitRequest {
 
     CompletableFuture<Answer> run(HawserClient hawser) {
         return CompletableFuture.allOf(names.stream()
-                        .map(name -> hawser.remoteAsync(name).thenAccept(share -> shares.put(name, ((CountedShare) share).identity())))
+                        .map(name -> hawser.remoteAsync(name)
+                                .thenAccept(share -> shares.put(name, ((CountedShare) share).identity())))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(found -> hawser.runAsync(options, tx -> steps.forEach(step -> step.accept(tx))))
                 .thenApply(Answer::of);
@@ -75,7 +77,9 @@ final class CommitRequest {
 
     private void addCondition(Arguments condition) {
         JsonNode version = condition.members().path("version");
-        TypedJson.require(version.isTextual() || version.isNull(), "\"version\" must be that of a read, or null for an entry that must be absent");
+        TypedJson.require(
+                version.isTextual() || version.isNull(),
+                "\"version\" must be that of a read, or null for an entry that must be absent");
         JsonEntry place = JsonEntry.ofPlace(condition.members().without("version"));
         add(place, share -> ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue()));
     }
@@ -88,7 +92,8 @@ final class CommitRequest {
             default -> write.choice("op", "put", "delete");
         };
         write.members().remove("op");
-        JsonEntry entry = operation.equals("delete") ? JsonEntry.ofPlace(write.members()) : JsonEntry.of(write.members());
+        JsonEntry entry =
+                operation.equals("delete") ? JsonEntry.ofPlace(write.members()) : JsonEntry.of(write.members());
         CollectionKey collection = entry.collection();
         if (collection == null) {
             throw new IllegalArgumentException("\"collection\" is missing");
@@ -103,17 +108,24 @@ final class CommitRequest {
         if (collection.kind() == CollectionKind.LIST) {
             add(entry, share -> order(share, operation, collection, key));
         }
-        add(entry, share -> share.write(switch (operation) {
-            case "delete" -> new Change.Delete(key);
-            case "add" -> new Change.Add(key, Counter.valueOf(entry.object()));
-            default -> collection.kind() == CollectionKind.QUEUE ? new Write.Append(key, objectOf(entry)) : new Change.Put(key, objectOf(entry));
-        }));
+        add(
+                entry,
+                share -> share.write(
+                        switch (operation) {
+                            case "delete" -> new Change.Delete(key);
+                            case "add" -> new Change.Add(key, Counter.valueOf(entry.object()));
+                            default ->
+                                collection.kind() == CollectionKind.QUEUE
+                                        ? new Write.Append(key, objectOf(entry))
+                                        : new Change.Put(key, objectOf(entry));
+                        }));
     }
 
     /** Keeps a list's order in step with its values: only an element that is there can be replaced, and only one that is not appended. */
     private static void order(ShareWriter share, String operation, CollectionKey list, Key key) {
         TypedJson.require(share.writesTo(key).isEmpty(), "a commit may write an element of a list only once");
-        Key element = Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
+        Key element =
+                Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
         if (operation.equals("delete")) {
             share.write(new Write.Unplace(list.prefix(), element));
             return;
@@ -125,9 +137,12 @@ final class CommitRequest {
     }
 
     private byte[] objectOf(JsonEntry entry) {
-        return Reference.replaceAll(entry.object(), reference -> reference.generation() == TypedJson.CURRENT_GENERATION
-                ? new Reference(reference.share(), shareNamed(reference.share()).generation(), reference.key())
-                : reference);
+        return Reference.replaceAll(
+                entry.object(),
+                reference -> reference.generation() == TypedJson.CURRENT_GENERATION
+                        ? new Reference(
+                                reference.share(), shareNamed(reference.share()).generation(), reference.key())
+                        : reference);
     }
 
     private void add(JsonEntry entry, Consumer<ShareWriter> step) {

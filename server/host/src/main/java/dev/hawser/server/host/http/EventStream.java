@@ -20,7 +20,8 @@ import java.nio.charset.StandardCharsets;
 /** Sends a feed as server-sent events. It asks for a page only when the last has been written, so a slow reader costs one page. */
 record EventStream(Channel channel, FeedReader feed) {
     private static final int PAGE_BYTES = 128 << 10;
-    private static final CommitJson COMMITS = new CommitJson(object -> Reads.VALUES.ofObject(object).toString());
+    private static final CommitJson COMMITS =
+            new CommitJson(object -> Reads.VALUES.ofObject(object).toString());
 
     void start() {
         var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -38,7 +39,8 @@ record EventStream(Channel channel, FeedReader feed) {
                 .whenComplete((events, failure) -> {
                     if (failure != null) {
                         send("event: error\ndata: " + Answer.ofFailure(failure).body() + "\n\n");
-                        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+                        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+                                .addListener(ChannelFutureListener.CLOSE);
                         return;
                     }
                     send(events).addListener(written -> {
@@ -53,12 +55,17 @@ record EventStream(Channel channel, FeedReader feed) {
     private static String eventsOf(FeedBatch batch) {
         var events = new StringBuilder();
         for (FeedCommit commit : batch.commits()) {
-            events.append("id: ").append(commit.position()).append("\ndata: ").append(COMMITS.lineOf(commit)).append('\n');
+            events.append("id: ")
+                    .append(commit.position())
+                    .append("\ndata: ")
+                    .append(COMMITS.lineOf(commit))
+                    .append('\n');
         }
         return events.append("id: ").append(batch.position()).append("\n\n").toString();
     }
 
     private ChannelFuture send(String text) {
-        return channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
+        return channel.writeAndFlush(
+                new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
     }
 }

@@ -36,7 +36,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -100,17 +99,31 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
         byte[] body = request.method().equals(HttpMethod.POST) ? ByteBufUtil.getBytes(request.content()) : null;
         String lastEventId = request.headers().get("Last-Event-ID");
-        HawserClient hawser = clientFor(channel, request.headers().get(HttpHeaderNames.AUTHORIZATION, "").replaceFirst("(?i)^Bearer +", ""));
+        HawserClient hawser = clientFor(
+                channel,
+                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").replaceFirst("(?i)^Bearer +", ""));
         hawser.connected()
                 .copy()
                 .orTimeout(DEADLINE.toSeconds(), TimeUnit.SECONDS)
                 .thenComposeAsync(
-                        connected -> new Routes(hawser, channel).answer(route, body == null ? Arguments.ofQuery(address) : Arguments.of(Arguments.parse(body)), lastEventId),
+                        connected -> new Routes(hawser, channel)
+                                .answer(
+                                        route,
+                                        body == null ? Arguments.ofQuery(address) : Arguments.of(Arguments.parse(body)),
+                                        lastEventId),
                         WORKERS)
-                .whenCompleteAsync((answer, failure) -> {
-                    boolean isAdmitted = hawser.connected().isDone() && !hawser.connected().isCompletedExceptionally();
-                    respond(channel, failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure), isAdmitted);
-                }, WORKERS);
+                .whenCompleteAsync(
+                        (answer, failure) -> {
+                            boolean isAdmitted = hawser.connected().isDone()
+                                    && !hawser.connected().isCompletedExceptionally();
+                            respond(
+                                    channel,
+                                    failure == null
+                                            ? answer
+                                            : isAdmitted ? Answer.ofFailure(failure) : refusal(failure),
+                                    isAdmitted);
+                        },
+                        WORKERS);
     }
 
     private static Answer refusal(Throwable failure) {
@@ -154,7 +167,8 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Only a caller whose token has been accepted may keep its connection. */
     private static void respond(Channel channel, Answer answer, boolean mayStay) {
         byte[] body = (answer.body() + "\n").getBytes(StandardCharsets.UTF_8);
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)

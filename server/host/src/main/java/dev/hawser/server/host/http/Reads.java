@@ -45,7 +45,11 @@ record Reads(HawserClient hawser) {
         return fetch(share, Selection.of(key)).thenApply(fetched -> {
             byte[] object = pagesOf(share, List.of(fetched)).get(key);
             return object == null
-                    ? new Answer(404, Answer.object().put("error", "There is no such entry.").putNull("version"))
+                    ? new Answer(
+                            404,
+                            Answer.object()
+                                    .put("error", "There is no such entry.")
+                                    .putNull("version"))
                     : Answer.ok(toJson(share, key, object));
         });
     }
@@ -83,15 +87,16 @@ record Reads(HawserClient hawser) {
         if (value == null) {
             throw new IllegalArgumentException("\"value\" is missing");
         }
-        return hawser.findEncodedAsync(query.text("index"), TypedJson.toValue(value)).thenApply(matches -> {
-            ObjectNode body = Answer.object();
-            ArrayNode entries = body.putArray("entries");
-            matches.forEach(match -> {
-                Hit hit = ((StoredMatch) match).hit();
-                entries.add(toJson(hit.share(), hit.key(), Values.copy(hit.object())));
-            });
-            return Answer.ok(body);
-        });
+        return hawser.findEncodedAsync(query.text("index"), TypedJson.toValue(value))
+                .thenApply(matches -> {
+                    ObjectNode body = Answer.object();
+                    ArrayNode entries = body.putArray("entries");
+                    matches.forEach(match -> {
+                        Hit hit = ((StoredMatch) match).hit();
+                        entries.add(toJson(hit.share(), hit.key(), Values.copy(hit.object())));
+                    });
+                    return Answer.ok(body);
+                });
     }
 
     /** Only a bound tells the type of the keys. Without one, the range has all collections of the name. */
@@ -99,7 +104,9 @@ record Reads(HawserClient hawser) {
         Key from = boundOf(query, "from");
         Key to = boundOf(query, "to");
         Key bound = from != null ? from : to;
-        KeyRange all = bound == null ? namesakes : Objects.requireNonNull(CollectionKey.owning(bound)).range();
+        KeyRange all = bound == null
+                ? namesakes
+                : Objects.requireNonNull(CollectionKey.owning(bound)).range();
         TypedJson.require(to == null || all.contains(to), "\"from\" and \"to\" must be of one type");
         from = from == null ? all.from() : from;
         to = to == null ? all.to() : to;
@@ -119,30 +126,39 @@ record Reads(HawserClient hawser) {
 
     private static Key keyOf(Arguments query, @Nullable JsonNode key) {
         ObjectNode place = query.members().deepCopy().retain("share", "collection", "kind");
-        return Objects.requireNonNull(JsonEntry.ofPlace(key == null ? place : place.set("key", key)).key());
+        return Objects.requireNonNull(
+                JsonEntry.ofPlace(key == null ? place : place.set("key", key)).key());
     }
 
     /** A list's order and its values lie apart, so all its pages must hold at one time. */
     private CompletableFuture<Answer> list(String share, Selection whole, List<ToProcess.Fetched> pages, int tries) {
-        KeyRange rest = pages.isEmpty() ? whole.range() : whole.after(pages.get(pages.size() - 1).extract().range());
+        KeyRange rest = pages.isEmpty()
+                ? whole.range()
+                : whole.after(pages.get(pages.size() - 1).extract().range());
         if (rest == null) {
             return CompletableFuture.completedFuture(page(entriesIn(share, pagesOf(share, pages)), null));
         } else if (tries == 0) {
             throw new UnavailableException("The list is long, and changes too often to be read whole.");
         }
-        int bytes = pages.stream().mapToInt(page -> page.extract().objects().length()).sum();
+        int bytes = pages.stream()
+                .mapToInt(page -> page.extract().objects().length())
+                .sum();
         TypedJson.require(bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
         return fetch(share, Selection.of(rest)).thenCompose(page -> {
             pages.add(page);
             ToProcess.Fetched first = pages.get(0);
-            return page.generation() == first.generation() && page.extract().holdsAt(first.extract().through())
+            return page.generation() == first.generation()
+                            && page.extract().holdsAt(first.extract().through())
                     ? list(share, whole, pages, tries)
                     : list(share, whole, new ArrayList<>(), tries - 1);
         });
     }
 
     private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection) {
-        return hawser.feeds().fetcher().fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection).thenApplyAsync(fetched -> fetched, HttpApi.WORKERS);
+        return hawser.feeds()
+                .fetcher()
+                .fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection)
+                .thenApplyAsync(fetched -> fetched, HttpApi.WORKERS);
     }
 
     private static Pages pagesOf(String share, List<ToProcess.Fetched> pages) {

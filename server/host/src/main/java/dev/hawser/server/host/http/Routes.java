@@ -21,12 +21,18 @@ record Routes(HawserClient hawser, Channel channel) {
             case "GET /v1/entry" -> new Reads(hawser).entry(arguments);
             case "GET /v1/entries" -> new Reads(hawser).entries(arguments);
             case "GET /v1/find" -> new Reads(hawser).find(arguments);
-            case "GET /v1/id" -> CompletableFuture.completedFuture(Answer.ok(Answer.object().put("id", hawser.newTransactionId().toString())));
+            case "GET /v1/id" ->
+                CompletableFuture.completedFuture(Answer.ok(
+                        Answer.object().put("id", hawser.newTransactionId().toString())));
             case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser);
-            case "POST /v1/resolve" -> hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id"))).thenApply(Answer::of);
+            case "POST /v1/resolve" ->
+                hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id")))
+                        .thenApply(Answer::of);
             case "GET /v1/feed" -> follow(arguments.only("consumer", "pattern", "start", "after"), lastEventId);
             case "POST /v1/acknowledge" -> acknowledge(arguments.only("consumer", "pattern", "position"));
-            default -> CompletableFuture.completedFuture(Answer.error(404, "There is no " + route + ". See /v1/openapi.json."));
+            default ->
+                CompletableFuture.completedFuture(
+                        Answer.error(404, "There is no " + route + ". See /v1/openapi.json."));
         };
     }
 
@@ -64,11 +70,14 @@ record Routes(HawserClient hawser, Channel channel) {
 
     private CompletableFuture<Answer> acknowledge(Arguments body) {
         String position = body.text("position");
-        return open(body).thenCompose(feed -> feed.acknowledgeAsync(position)).thenApply(kept -> Answer.ok(Answer.object()));
+        return open(body)
+                .thenCompose(feed -> feed.acknowledgeAsync(position))
+                .thenApply(kept -> Answer.ok(Answer.object()));
     }
 
     private CompletableFuture<FeedReader> open(Arguments arguments) {
-        Feed.Start start = arguments.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
+        Feed.Start start =
+                arguments.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
         return hawser.feeds().open(arguments.text("consumer"), arguments.text("pattern"), start);
     }
 }

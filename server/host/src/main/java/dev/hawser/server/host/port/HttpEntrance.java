@@ -28,7 +28,8 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     private static final Pattern LOCAL_ORIGIN = Pattern.compile("https?://(localhost|127\\.0\\.0\\.1|\\[::1])(:\\d+)?");
 
     /** A page sends no origin when it reads from its own site, and the owner of a public name can point that at this server. */
-    private static final Pattern PRIVATE_HOST = Pattern.compile("(?i)([^.]*|[0-9.]+|.*\\.(localhost|local|internal|svc))(:\\d+)?");
+    private static final Pattern PRIVATE_HOST =
+            Pattern.compile("(?i)([^.]*|[0-9.]+|.*\\.(localhost|local|internal|svc))(:\\d+)?");
 
     private final Watchdog watchdog;
     private final boolean anyOrigin;
@@ -46,7 +47,11 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
 
     void addTo(ChannelPipeline pipeline) {
         watchdog.allowPreface(MAX_ADDRESS_BYTES + MAX_HEADER_BYTES);
-        pipeline.addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxInitialLineLength(MAX_ADDRESS_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES)), this);
+        pipeline.addLast(
+                new HttpServerCodec(new HttpDecoderConfig()
+                        .setMaxInitialLineLength(MAX_ADDRESS_BYTES)
+                        .setMaxHeaderSize(MAX_HEADER_BYTES)),
+                this);
     }
 
     @Override
@@ -67,18 +72,34 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
         Throwable flaw = request.decoderResult().cause();
         hasRefused = true;
         if (flaw instanceof TooLongHttpHeaderException) {
-            refuse(context, HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE, "The headers, cookies included, may have " + MAX_HEADER_BYTES + " bytes at most");
+            refuse(
+                    context,
+                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                    "The headers, cookies included, may have " + MAX_HEADER_BYTES + " bytes at most");
         } else if (flaw instanceof TooLongHttpLineException) {
-            refuse(context, HttpResponseStatus.REQUEST_URI_TOO_LONG, "The address may have " + MAX_ADDRESS_BYTES + " bytes at most");
+            refuse(
+                    context,
+                    HttpResponseStatus.REQUEST_URI_TOO_LONG,
+                    "The address may have " + MAX_ADDRESS_BYTES + " bytes at most");
         } else if (flaw != null) {
             refuse(context, HttpResponseStatus.BAD_REQUEST, "This is not a well-formed HTTP request");
         } else if (!anyOrigin && origin != null && !LOCAL_ORIGIN.matcher(origin).matches()) {
             // Any page that is open in a browser on this machine can reach loopback.
             refuse(context, HttpResponseStatus.FORBIDDEN, "Without security, only pages from localhost may connect");
-        } else if (!anyOrigin && isForApi && !PRIVATE_HOST.matcher(request.headers().get(HttpHeaderNames.HOST, "")).matches()) {
-            refuse(context, HttpResponseStatus.FORBIDDEN, "Without security, name this server by its IP address or by a name without dots");
+        } else if (!anyOrigin
+                && isForApi
+                && !PRIVATE_HOST
+                        .matcher(request.headers().get(HttpHeaderNames.HOST, ""))
+                        .matches()) {
+            refuse(
+                    context,
+                    HttpResponseStatus.FORBIDDEN,
+                    "Without security, name this server by its IP address or by a name without dots");
         } else if (isForApi && request.uri().chars().anyMatch(c -> c > '~')) {
-            refuse(context, HttpResponseStatus.BAD_REQUEST, "In an address, characters beyond ASCII must be percent-encoded as UTF-8");
+            refuse(
+                    context,
+                    HttpResponseStatus.BAD_REQUEST,
+                    "In an address, characters beyond ASCII must be percent-encoded as UTF-8");
         } else {
             hasRefused = false;
             choose(context.pipeline(), isForApi);
@@ -96,8 +117,11 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     }
 
     static void refuse(ChannelHandlerContext context, HttpResponseStatus status, String text) {
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text + ".\n", StandardCharsets.UTF_8));
-        response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes()).set(HttpHeaderNames.CONNECTION, "close");
+        var response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text + ".\n", StandardCharsets.UTF_8));
+        response.headers()
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
+                .set(HttpHeaderNames.CONNECTION, "close");
         context.writeAndFlush(response);
         context.close();
     }

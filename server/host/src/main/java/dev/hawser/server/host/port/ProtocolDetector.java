@@ -1,19 +1,19 @@
 package dev.hawser.server.host.port;
 
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import dev.hawser.server.host.http.HttpApi;
 import dev.hawser.net.NettyLink;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
 import dev.hawser.net.channel.Preamble;
+import dev.hawser.server.host.http.HttpApi;
 import dev.hawser.server.host.security.ServerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
 
 /** Finds out what an accepted connection is, and hands it to the gateway or the mesh. */
 final class ProtocolDetector {
@@ -62,7 +62,10 @@ final class ProtocolDetector {
         } else if (!quota.admitClient(channel)) {
             refuse(in, "this gateway has as many clients as its limits.connections allows");
         } else if (isHttp) {
-            var api = new HttpApi(services.lanes().loops().get(lane), link -> services.lanes().acceptor().accept(lane, link), watchdog::onMessage);
+            var api = new HttpApi(
+                    services.lanes().loops().get(lane),
+                    link -> services.lanes().acceptor().accept(lane, link),
+                    watchdog::onMessage);
             var webSocket = new WebSocketMessages(watchdog, () -> startSession(Framing.NONE));
             new HttpEntrance(watchdog, services.anyOrigin(), api, webSocket).addTo(pipeline);
         } else {

@@ -7,17 +7,11 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -26,8 +20,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshakerFactory;
 import io.netty.util.ReferenceCountUtil;
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 
 /** Upgrades an HTTP request to a WebSocket, and then carries one message in each binary frame. */
 final class WebSocketMessages extends ChannelDuplexHandler {
@@ -77,7 +69,10 @@ final class WebSocketMessages extends ChannelDuplexHandler {
         if (!new QueryStringDecoder(request.uri()).rawPath().equals(PATH)
                 || handshaker == null
                 || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
-            HttpEntrance.refuse(context, HttpResponseStatus.NOT_FOUND, "This is a Hawser server. /v1/openapi.json describes its HTTP. Its WebSocket is at " + PATH);
+            HttpEntrance.refuse(
+                    context,
+                    HttpResponseStatus.NOT_FOUND,
+                    "This is a Hawser server. /v1/openapi.json describes its HTTP. Its WebSocket is at " + PATH);
         } else {
             upgraded = true;
             handshaker.handshake(context.channel(), request);
