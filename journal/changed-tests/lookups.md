@@ -6,3 +6,5 @@
 | `CommitsTest.theObjectBehindADeniedGuardGoesOnlyToASessionThatHoldsItsShare` | The right now decides, and not whether the share is open | Its first half stays. The second is `AccessTest.theObjectBehindADeniedGuardGoesOnlyToASessionThatMayStillReadIt` |
 | The simulation's `MapSubject` | Half of its scans now go backwards | Both are compared with the model |
 | The simulation's seeds that divide by three | Their applications also use shares that they have not opened | The same oracles judge them |
+| The simulation's seeds that leave 1 when divided by three | They also have two indexes | `IndexAudit` judges those |
+| `SharesTest`, `SharePlacementTest` | Creating shares now takes the indexes | They pass none, and assert the same |
