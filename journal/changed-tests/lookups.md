@@ -8,3 +8,4 @@
 | The simulation's seeds that divide by three | Their applications also use shares that they have not opened | The same oracles judge them |
 | The simulation's seeds that leave 1 when divided by three | They also have two indexes | `IndexAudit` judges those |
 | `SharesTest`, `SharePlacementTest` | Creating shares now takes the indexes | They pass none, and assert the same |
+| `IndexAudit`'s start | Its writers began as soon as the unique index had been ordered. In one seed two of them committed a duplicate 180 ms later, while lookups were still told that it was being built | It first waits for the index to answer, as `hawser index create` does. It creates the shares after that, so their first writes still race with the directory |

@@ -87,6 +87,8 @@ public final class IndexAudit {
             persist(() -> operator.hawser()
                     .adminAsync("create-index", "{%s,\"map\":\"boxes\",\"field\":\"number\"}".formatted(index)));
         }
+        // The order alone promises nothing. As for the command line, a unique index holds once it has answered.
+        persist(() -> operator.hawser().duplicatesAsync("yards"));
         persist(() -> operator.open(yards));
         operator.hawser().close();
         for (int i = 0; i < WRITERS; i++) {
