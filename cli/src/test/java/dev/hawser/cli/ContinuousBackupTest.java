@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +107,10 @@ class ContinuousBackupTest {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(1))) {
             Hawser hawser = cluster.connect();
             List<Share> yards = hawser.create(List.of("yard/1", "yard/2", "yard/3"));
+            // These are more than a restore fills at once.
+            hawser.create(IntStream.range(400, 1_000)
+                    .mapToObj(number -> "yard/" + number)
+                    .toList());
             hawser.run(tx -> yards.forEach(yard -> yard.map("slots", Box.class).put(tx, "a", new Box("MSKU1"))));
             following(
                     cluster,

@@ -212,6 +212,8 @@ class ImportExportTest {
             share,key,kg~bad,a,"1~"~bad,b,2~bad,c,n/a                                        | line 5: 'n/a' is no number
             share;key;kg~bad;a;1~bad;b;1.234                                                 | line 3: '1.234' in the column 'kg' can be read in two ways
             share,key,kg~bad,a,1~bad,b                                                       | line 3: it has 2 cells
+            ,share~MSKU1,bad~MSKU2,bad                                                       | line 2: column 1 has no name
+            key~MSKU1~share,J~bad,A                                                          | line 3: it has more cells than the lines above
             share,key,kg~bad,a,1~bad,a,2                                                     | line 3: line 2 already has the key
             share,key,kg~bad,a,1~bad,"b,2~bad,c,3                                            | line 3: a quoted cell
             share,key,to~bad,a,Bonn~bad,b,Köln                                               | line 3: this is not text in UTF-8

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,22 @@ import picocli.CommandLine.Parameters;
 public final class IndexCommand {
     /** Each lasts as long as the connection's deadline. */
     private static final int MAX_WAITS = 30;
+
+    /** Waits until an index answers, and returns some entries that have one value. */
+    public static List<Match> awaitBuild(Hawser hawser, String name, Consumer<String> report) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return ((HawserClient) hawser).duplicatesAsync(name).join();
+            } catch (CompletionException failed) {
+                String why =
+                        Objects.requireNonNullElse(failed.getCause(), failed).getMessage();
+                if (!(failed.getCause() instanceof UnavailableException) || tries == MAX_WAITS) {
+                    throw new IllegalStateException("The index has been ordered, but does not answer. " + why, failed);
+                }
+                report.accept("Still waiting. " + why);
+            }
+        }
+    }
 
     private static String toLine(Match match) {
         return match.share() + '\t' + match.map() + '\t' + match.key() + '\t' + match.json();
@@ -82,7 +99,7 @@ public final class IndexCommand {
                                 requireNonNull(map),
                                 requireNonNull(field),
                                 unique)));
-                List<Match> duplicates = awaitBuild((HawserClient) hawser);
+                List<Match> duplicates = awaitBuild(hawser, requireNonNull(name), out()::println);
                 if (!duplicates.isEmpty()) {
                     throw new IllegalStateException(
                             "The index refuses new duplicates, but these entries had one value before it. Change or delete all but one, and run this again to find more.\n"
@@ -92,22 +109,6 @@ public final class IndexCommand {
                 }
                 out().println("The index '" + name + "' is ready" + (unique ? ", and has no duplicates." : "."));
                 return 0;
-            }
-        }
-
-        private List<Match> awaitBuild(HawserClient hawser) {
-            for (int tries = 1; ; tries++) {
-                try {
-                    return hawser.duplicatesAsync(requireNonNull(name)).join();
-                } catch (CompletionException failed) {
-                    String why = Objects.requireNonNullElse(failed.getCause(), failed)
-                            .getMessage();
-                    if (!(failed.getCause() instanceof UnavailableException) || tries == MAX_WAITS) {
-                        throw new IllegalStateException(
-                                "The index has been ordered, but does not answer. " + why, failed);
-                    }
-                    out().println("Still waiting. " + why);
-                }
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
 import dev.hawser.Share;
+import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.backup.LargeShares.Placed;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.raw.RawTransaction;
@@ -110,6 +111,9 @@ public final class Restorer {
             }
         }
         orderForEachIndex("create-index", manifest);
+        manifest.indexes().stream()
+                .filter(IndexDefinition::unique)
+                .forEach(index -> IndexCommand.awaitBuild(hawser, index.name(), waiting -> {}));
     }
 
     private void orderForEachIndex(String command, Manifest manifest) {
@@ -124,7 +128,8 @@ public final class Restorer {
                 .mapToObj(i -> Provenance.restoringName(
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
-        createLargestFirst(hidden, sizes);
+        // Every share must have its group before an index is dropped.
+        createLargestFirst(hidden, sizes, manifest.indexes().isEmpty() ? SMALL_SHARE_BYTES : 0);
         placeLargeShares(manifest.shares(), sizes, manifest.indexes());
         var writes = new BulkWriter(hawser, "restore");
         Block block = file.nextBlock();
@@ -140,10 +145,10 @@ public final class Restorer {
     }
 
     /** The cluster evens out only the number of shares in each group. That evens out their data too if shares of one size come together. */
-    private void createLargestFirst(List<String> names, long[] sizes) {
+    private void createLargestFirst(List<String> names, long[] sizes, long leastBytes) {
         Map<Long, List<Integer>> bySize = new TreeMap<>(Comparator.reverseOrder());
         for (int share = 0; share < sizes.length; share++) {
-            if (sizes[share] >= SMALL_SHARE_BYTES) {
+            if (sizes[share] >= leastBytes) {
                 bySize.computeIfAbsent(Long.highestOneBit(sizes[share]), unused -> new ArrayList<>())
                         .add(share);
             }

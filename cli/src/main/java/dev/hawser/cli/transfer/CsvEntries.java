@@ -59,6 +59,9 @@ final class CsvEntries implements EntrySource {
         key = options.key != null
                 ? options.key.stream().map(this::require).toList()
                 : List.of(find("key").orElse(columns.get(0)));
+        if (options.key == null && find("key").isEmpty()) {
+            refuseDoubtfulTitles();
+        }
         find("key").filter(key::contains).ifPresent(fields::remove);
         Objects.requireNonNullElse(options.types, Map.<String, String>of())
                 .forEach((name, type) -> require(name).setType(type));
@@ -86,6 +89,16 @@ final class CsvEntries implements EntrySource {
             }
         });
         observeRows.run();
+    }
+
+    /** They could be the first rows of a table of one column. An empty row below them tells, and so does a header that has the key's name. */
+    private void refuseDoubtfulTitles() {
+        long header = table.header().line();
+        if (table.titles().stream().anyMatch(title -> title.line() == header - 1)) {
+            throw file.badLine(
+                    header,
+                    "it has more cells than the lines above. If it is the header, name its key with --key. If not, put its text in quotation marks");
+        }
     }
 
     private void readHeader() throws IOException {
@@ -190,8 +203,13 @@ final class CsvEntries implements EntrySource {
 
     /** Says how it reads the table, so that the user can see a wrong choice. */
     String describe() {
-        return "The header is on line %d. The key is %s, and the fields are %s."
-                .formatted(table.header().line(), join(key), join(fields));
+        String skipped = table.titles().stream()
+                .map(title -> "Line %d is left out as a title: %.60s%n"
+                        .formatted(title.line(), title.cells().get(0)))
+                .collect(Collectors.joining());
+        return skipped
+                + "The header is on line %d. The key is %s, and the fields are %s."
+                        .formatted(table.header().line(), join(key), join(fields));
     }
 
     private static String join(List<CsvColumn> columns) {

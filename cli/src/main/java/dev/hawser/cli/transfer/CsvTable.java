@@ -30,6 +30,7 @@ final class CsvTable {
     private final TextFile file;
     private final CSVFormat format;
     private final Row header;
+    private final List<Row> titles;
 
     /** How many cells of the first rows stand under a name. */
     private final long fit;
@@ -39,12 +40,15 @@ final class CsvTable {
         this.format = format;
         List<Row> sample = new ArrayList<>();
         read(row -> sample.add(row) && sample.size() < SAMPLED_ROWS, false);
-        // A title fills one cell, and a header more, unless the table has only one column.
+        // A title fills only the first cell, and so does a header only if the table has one column.
         header = sample.stream()
-                .filter(row -> row.filled() > 1)
+                .filter(row -> row.filled() > 1 || row.cells.get(0).isBlank())
                 .findFirst()
                 .orElse(sample.isEmpty() ? new Row(1, List.of()) : sample.get(0));
-        fit = (header.filled() - 1)
+        titles = sample.stream()
+                .filter(row -> row.line < header.line && !row.cells.get(0).startsWith("sep="))
+                .toList();
+        fit = (header.cells.size() - 1)
                 * sample.stream()
                         .filter(row -> row.line >= header.line && row.cells.size() == header.cells.size())
                         .count();
@@ -61,7 +65,7 @@ final class CsvTable {
         CsvTable best = Collections.min(
                 readings,
                 Comparator.<CsvTable, Boolean>comparing(table ->
-                                table.fit < Math.min(bestFit, 2 * (table.header.filled() - 1))
+                                table.fit < Math.min(bestFit, 2L * (table.header.cells.size() - 1))
                                         || (table.fit <= 0 && bestFit > 0))
                         .thenComparingLong(table -> table.header.line)
                         .thenComparingLong(table -> -table.fit));
@@ -75,6 +79,11 @@ final class CsvTable {
 
     Row header() {
         return header;
+    }
+
+    /** Returns the rows above the header, which are left out. */
+    List<Row> titles() {
+        return titles;
     }
 
     boolean isSeparatedByCommas() {

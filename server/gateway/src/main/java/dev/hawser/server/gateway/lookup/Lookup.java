@@ -36,7 +36,8 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
     private void start(boolean afresh) {
         fetches.catalog().read(afresh, fetches.routes().loop(), answer.after(directory -> {
             IndexEntry index = directory.indexes().named(name);
-            if (fetches.catalog().awaitsRestore()) {
+            // A restore waits for its unique indexes with a search for duplicates, which has no value.
+            if (fetches.catalog().awaitsRestore() && value.length() > 0) {
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished"));
             } else if (index != null) {
