@@ -73,6 +73,23 @@ const commitOf = (attempt: SentOf<'submit'>, time: number) => [
 ];
 
 describe('a turn on a hot key', () => {
+  test('moves back to a shortcut while it waits, at its rank, and keeps that up to date with its view', async () => {
+    const { gateway, leader, rewriteSlot } = await hotYard();
+    await rewriteSlot();
+    leader.take('askTurn');
+    await leader.say(wire.goodbye(UNAVAILABLE));
+    gateway.take('askTurn');
+
+    for (let time = 101; time <= 110; time++) {
+      await gateway.say(end(time));
+      await pass(500);
+    }
+
+    gateway.take('endTurn');
+    expect(leader.take('askTurn')).toMatchObject({ number: 3, rank: 100 });
+    expect(leader.takeAll('have').at(-1)?.view).toBe(110);
+  });
+
   test('does not wait for the beat if the frame with its commit is lost with the shortcut', async () => {
     const { gateway, leader, submitByShortcut } = await hotYard();
     const { attempt } = await submitByShortcut();

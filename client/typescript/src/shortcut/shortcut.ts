@@ -54,6 +54,8 @@ export class Shortcut {
   readonly carried = new Set<TransactionId>();
   /** Whether the gateway has the shares and hears their leader, so that a turn would not wait for it. */
   isReady = false;
+  /** Whether it is to be replaced as soon as it carries nothing. In a long queue it would else never be free. */
+  isOutdated = false;
   /** The time of the latest commit that it has confirmed, or 0. */
   latestCommit = 0;
 
@@ -126,6 +128,8 @@ export class Shortcut {
     }
     const token = this.around.tokens.current;
     if (token !== this.#token) this.send({ kind: 'renew', token: (this.#token = token) });
+    // A grant may come unannounced, and would bring all the entries of the wait a second time.
+    if (this.carried.size > 0) this.#tellView();
     if (!this.isReady || this.carried.size > 0 || this.#ticksSinceProbe >= IDLE_TICKS_PER_PROBE) this.#probe();
   }
 

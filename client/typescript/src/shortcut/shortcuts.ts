@@ -91,10 +91,20 @@ export class Shortcuts implements Surroundings {
   /** Asks for a turn, by the shortcut of the key that it is mainly about if that is ready, and else by the main session. */
   ask(request: AskTurn, key: ShareKey | undefined): void {
     this.stopCarrying(request.id);
-    const shortcut = key && this.#byGateway.get(this.hotKeys.gatewayOf(key) ?? '');
-    const hasAllClaimed = request.claims.every(({ share }) => shortcut?.shares.includes(share));
-    if (shortcut?.isReady && hasAllClaimed && this.intake.takesEntriesAhead) shortcut.ask(request);
+    const shortcut = key && this.#readyFor(key, request.claims);
+    if (shortcut) shortcut.ask(request);
     else this.connection.send(request);
+  }
+
+  /** Tells whether a request that has gone by the main session could go by a shortcut now. */
+  couldTakeOver(id: TransactionId, key: ShareKey, claims: AskTurn['claims']): boolean {
+    return !!this.#readyFor(key, claims) && ![...this.#byGateway.values()].some(({ carried }) => carried.has(id));
+  }
+
+  #readyFor(key: ShareKey, claims: AskTurn['claims']): Shortcut | undefined {
+    const shortcut = this.#byGateway.get(this.hotKeys.gatewayOf(key) ?? '');
+    if (!shortcut?.isReady || shortcut.isOutdated || !this.intake.takesEntriesAhead) return undefined;
+    return claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 
   /** Sends a message about a transaction the way that its turn was asked for. */
@@ -186,6 +196,7 @@ export class Shortcuts implements Surroundings {
     }
     for (const shortcut of this.#byGateway.values()) {
       const suits = String(shortcut.shares) === String(this.#sharesFor(shortcut.gateway));
+      shortcut.isOutdated = !suits;
       if (suits || shortcut.carried.size > 0) shortcut.tick();
       else this.#close(shortcut);
     }

@@ -37,12 +37,14 @@ export class Turn {
   #framesAskedFor = 0;
   /** The key whose shortcut the next request may take. */
   #way: ShareKey | undefined;
+  #fitsShortcut = false;
   /** The hot key that the request is for, and how many hints had come when it was sent. */
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
   /** Whether a denial of the last attempt counts in the loss rates, and whether the gateway then also asks for the turn by itself. */
   #ifDenied: 'nothing' | 'counted' | 'asked' = 'nothing';
   #rankAtGateway = 0n;
+  #ticksWaited = 0;
 
   constructor(
     private readonly calls: Calls,
@@ -73,7 +75,8 @@ export class Turn {
     this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
     this.#measure(runMs);
     this.#lostInView = BigInt(this.calls.views.latest.time);
-    this.#way = bytes <= MAX_SHORTCUT_BYTES ? { share, key } : undefined;
+    this.#fitsShortcut = bytes <= MAX_SHORTCUT_BYTES;
+    this.#way = this.#fitsShortcut ? { share, key } : undefined;
     this.#hotKey = this.calls.shortcuts.hotKeyOf(lost);
     const ifDenied = this.#ifDenied;
     this.#ifDenied = 'nothing';
@@ -156,6 +159,19 @@ export class Turn {
     this.sendIfDue();
   }
 
+  /**
+   * Asks again, at its rank, if a shortcut has become ready while it waits in a long queue. After a change of leader the whole queue has
+   * asked by its gateways, and might never drain at their pace. A newcomer to the key stays with its gateway, where it may draw a lot.
+   */
+  onTick(): void {
+    const hot = this.#hotKey;
+    if (this.state !== 'asked' || !hot || !this.#fitsShortcut || this.#ticksWaited++ === 0) return;
+    if (!this.calls.shortcuts.couldTakeOver(this.id, hot, this.#claims)) return;
+    this.#withdraw();
+    [this.state, this.rank, this.#way] = ['due', this.rankSoFar, hot];
+    this.sendIfDue();
+  }
+
   /** A turn cannot be used before the view moves, and would hold others off until then. So the request waits, at its rank. */
   sendIfDue(): void {
     if (this.state === 'due' && !this.calls.admission.viewStandsStill()) this.#send();
@@ -196,6 +212,7 @@ export class Turn {
 
   #send(): void {
     this.state = 'asked';
+    this.#ticksWaited = 0;
     const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
     const terms = { rank: this.rank, longMicros, label: this.label, claims: this.#claims };
     this.calls.shortcuts.ask({ kind: 'askTurn', ...this.#nextRequest(), ...terms }, this.#way);

@@ -74,6 +74,47 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void aWaitingTurnMovesBackToAShortcutAtItsRankAndKeepsThatUpToDateWithItsView() {
+        rewriteSlot("!");
+        askedOf(leader);
+        leader.send(new ToProcess.Goodbye(new Problem(Problem.Code.TRY_ELSEWHERE, "")));
+        askedOf(gateway);
+
+        for (int time = 101; time <= 110; time++) {
+            gateway.send(end(time));
+            loop.passMillis(500);
+        }
+
+        gateway.take(ToGateway.EndTurn.class);
+        assertThat(askedOf(leader).rank()).isEqualTo(100);
+        assertThat(leader.takeAll(ToGateway.Have.class)).endsWith(new ToGateway.Have(110));
+    }
+
+    @Test
+    void aShortcutWithOutdatedSharesIsReplacedThoughOneCallFollowsAnother() {
+        gateway.send(berthThrough(110));
+        rewriteSlot("!");
+        ToGateway.AskTurn ask = askedOf(leader);
+        rewriteSlot("?");
+        gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
+        loop.passMillis(300);
+
+        leader.send(HINT, grantOf(ask));
+        Attempt attempt = leader.take(ToGateway.Submit.class).attempt();
+        leader.send(
+                new ToProcess.Committed(attempt.id(), attempt.number(), 103),
+                entry(YARD, 103, attempt.id(), put("slot", "!")),
+                end(103));
+        loop.passMillis(700);
+
+        assertThat(leader.takeAll(ToGateway.Hello.class))
+                .last()
+                .extracting(ToGateway.Hello::shares)
+                .isEqualTo(List.of(YARD, BERTH));
+        askedOf(leader);
+    }
+
+    @Test
     void aCommitWhoseFrameIsLostWithTheShortcutDoesNotWaitForTheBeat() {
         Attempt attempt = submitByShortcut(rewriteSlot("!"));
         leader.send(new ToProcess.Committed(attempt.id(), attempt.number(), 103));

@@ -133,6 +133,22 @@ class ShortcutSessionTest {
         assertThat(lone.take(ToProcess.FrameEnd.class)).isEmpty();
     }
 
+    @Test
+    void anEarlyFrameWaitsForARecentView() {
+        scene.settle();
+        TxId id = ask(shortcut);
+        scene.first.commit(yard, Scene.add("k", 1));
+        scene.runMillis(1_000);
+        long view = scene.first.commit(yard, Scene.add("k", 1));
+        long latest = scene.first.commit(yard, Scene.add("k", 1));
+        scene.first.tell(new ToLane.TurnIsNear(id));
+        assertThat(shortcut.entryTimes).isEmpty();
+
+        shortcut.say(new ToGateway.Have(view));
+
+        assertThat(shortcut.entryTimes).containsExactly(latest);
+    }
+
     private ScriptedProcess shortcutWithoutAMainSession() {
         scene.runMillis(100);
         main.disconnect();

@@ -65,6 +65,7 @@ public final class FrameStream {
     private long viewFromElsewhere;
 
     private boolean stirred;
+    private boolean hurriesOnceTold;
     private long viewUnderWay;
     private long probeUnderWay;
     private int lostGroups;
@@ -266,6 +267,9 @@ public final class FrameStream {
             moveOn(time);
             outlet.release();
         }
+        if (hurriesOnceTold) {
+            hurryAllThatIsClosed();
+        }
     }
 
     /**
@@ -356,9 +360,10 @@ public final class FrameStream {
         }
     }
 
-    /** Sends a frame that reaches as far as the hub has all the shares. */
+    /** Sends a frame that reaches as far as the hub has all the shares. A shortcut with an old view first waits to be told a newer one. */
     public void hurryAllThatIsClosed() {
-        if (open.size() > 0) {
+        hurriesOnceTold = !watches && open.closed() - view > routes.silence().tickMicros();
+        if (open.size() > 0 && !hurriesOnceTold) {
             hurry(open.closed());
         }
     }
@@ -366,6 +371,7 @@ public final class FrameStream {
     /** See {@link dev.hawser.server.gateway.lane.Caller#afterFrame}. */
     public Timer afterFrame(long time, Runnable task) {
         cadence.onTurn();
+        hurriesOnceTold = false;
         if (time <= view) {
             task.run();
             return Timer.NONE;
