@@ -1,7 +1,7 @@
 # Deciding without the objects
 
 **Reading, deciding and applying a commit takes the leader's thread 1.7 to 2.2 µs where it took 7.6 to 8.3,** on two million containers with a cold cache. About 4 µs of that have only moved to a second thread.
-This was not measured on many machines, where the old code was over twice as slow as here. A commit of 32 MB still stalls the others for well over 0.1 s.
+In one profile of full `peak` on 46 machines it took 2.3 µs where it had taken 12, and the second thread 5. A commit of 32 MB still stalls the others for well over 0.1 s.
 
 ## The problem
 
@@ -34,6 +34,25 @@ The garbage that is left is the batch and the feed's step. Loading a checkpoint 
 The live heap was 1,100, 1,331 and 1,112 MB, against 1,112 to 1,120. We did not look into the second figure.
 
 In one run of `moves --clients 4` on 32 quiet cores, at 112,000 commits a second and 1.66 attempts for each, a follower's thread took 1.45 µs and its helper 2.3. The leader's took 8.2, of which about 3.5 were reading, deciding and applying, losers included.
+
+With snapshots that are 2 s old, a quarter of the attempts lose, and deciding takes 2.4 and 2.6 µs. It took 2.2 and 3.0 before all of a table's reads were prefetched, so that change showed no gain.
+
+With six groups, `moves --scale 0.1` on four busy cores made 15,400, 14,300 and 15,900 commits a second, against 16,200, 17,800 and 14,600 before. The runs alternated, and the new side had many other changes too. A small loss is not ruled out.
+
+## Stalls and starts
+
+[stalls.sh](deciding/stalls.sh) times a small commit on another share, again and again. These are its longest waits, in ms.
+
+| Beside | Before, on 32 quiet cores | Lagging objects, on the same | And the estimate, on four busy cores |
+|---|---|---|---|
+| A commit of 240,000 small objects | 1,517; 1,429 | 774; 626 | 822; 574; 358 |
+| A commit of 32 objects of 1 MB | 243; 224 | 265; 231 | 369; 250; 295 |
+| Four opens of 550,000 objects | | | 55 |
+
+So about 0.2 s remain for taking 32 MB through one log, even on one machine. A checkpoint was not timed by itself. The run of `moves` above wrote some, and its longest stall was 82 ms.
+
+With two million containers and a replay on one thread, three stores on 32 quiet cores served 12.5 s after their start: 3.4 s until they listened, 1.3 for the checkpoint and the election, and 7.8 for the rest. On many machines it was 15 s.
+With the parallel replay, one store on four busy cores served 3.6 s after its election, from a log that was due for a checkpoint. But it had taken 7.6 s to listen, probably for touching its heap. **So the goal of 8 s has not been shown.**
 
 ## Options that were not built
 
