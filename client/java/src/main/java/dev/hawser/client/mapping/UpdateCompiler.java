@@ -9,6 +9,7 @@ import dev.hawser.kernel.compute.Operands;
 import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.compute.Program.Instruction;
 import dev.hawser.kernel.compute.Program.WhenAbsent;
+import dev.hawser.kernel.values.Values;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -19,7 +20,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the computed part of an {@link Update} into a {@link Program}, with the types that its record declares. */
@@ -69,10 +72,6 @@ final class UpdateCompiler {
             load(field);
             emit(Op.RETURN, field);
         }
-        if (names.size() > Program.MAX_FIELDS) {
-            throw new IllegalArgumentException(
-                    "An update may compute with " + Program.MAX_FIELDS + " fields. Split it into several.");
-        }
     }
 
     boolean isEmpty() {
@@ -80,18 +79,33 @@ final class UpdateCompiler {
     }
 
     Program program(int ordinal) {
-        List<Component> sorted = new ArrayList<>();
-        names.forEach(name -> sorted.add(record.component(name)));
-        sorted.sort((one, other) -> Arrays.compareUnsigned(one.storedName(), other.storedName()));
-        List<Program.Field> fields = new ArrayList<>();
-        int[] places = new int[names.size()];
-        for (Component component : sorted) {
-            places[names.indexOf(component.name())] = fields.size();
-            fields.add(declare(component));
+        NavigableMap<byte[], Program.Field> fields = new TreeMap<>(Arrays::compareUnsigned);
+        for (String name : names) {
+            Program.Field field = declare(record.component(name));
+            fields.put(field.name(), field);
+        }
+        for (Instruction it : code) {
+            if (it.op() == Op.RETURN) {
+                fields.computeIfAbsent(nameIn(it), name -> new Program.Field(name, FieldType.ANY, WhenAbsent.NULL));
+            }
+        }
+        if (fields.size() > Program.MAX_FIELDS) {
+            throw new IllegalArgumentException(
+                    "An update may compute with " + Program.MAX_FIELDS + " fields. Split it into several.");
         }
         List<Instruction> placed = new ArrayList<>(code);
-        placed.replaceAll(it -> it.op().namesField() ? new Instruction(it.op(), places[it.field()], null) : it);
-        return new Program(ordinal, fields, placed);
+        placed.replaceAll(it -> it.op().namesField()
+                ? new Instruction(it.op(), fields.headMap(nameIn(it)).size(), null)
+                : it);
+        return new Program(ordinal, List.copyOf(fields.values()), placed);
+    }
+
+    /** A value is returned under the name by which it was asked for, since whoever resolves the transaction does not know the record. */
+    private byte[] nameIn(Instruction instruction) {
+        String name = names.get(instruction.field());
+        return instruction.op() == Op.RETURN
+                ? Values.utf8(name)
+                : record.component(name).storedName();
     }
 
     private Program.Field declare(Component component) {

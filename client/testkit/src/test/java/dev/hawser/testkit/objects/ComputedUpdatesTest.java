@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
+import dev.hawser.StoredAs;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
 import dev.hawser.UpdateResult;
@@ -44,12 +45,34 @@ class ComputedUpdatesTest extends TwoProcesses {
 
     record Worded(String name, String total) {}
 
+    record Renamed(
+            String name,
+            @StoredAs("total") long sum,
+            @StoredAs("lifts") long total) {}
+
     private SharedMap<String, Berthing> calls;
 
     @BeforeEach
     void storeBareRecord() throws Exception {
         calls = yard.map("calls", Berthing.class);
         us.run(tx -> yard.map("calls", Bare.class).put(tx, "a", new Bare("Ada")));
+    }
+
+    @Test
+    void aRenamedFieldIsReturnedUnderTheNameByWhichItWasAskedFor() throws Exception {
+        SharedMap<String, Renamed> renamed = yard.map("calls", Renamed.class);
+        Update update = Update.add("sum", 10).andAdd("total", 1).returning("sum", "total");
+
+        UpdateResult blind = us.transact(tx -> renamed.update(tx, "a", update));
+        UpdateResult afterRead = us.transact(tx -> {
+            renamed.require(tx, "a");
+            return renamed.update(tx, "a", update);
+        });
+
+        assertThat(List.of(blind, afterRead))
+                .flatMap(result -> List.of(result.getLong("sum"), result.getLong("total")))
+                .containsExactly(10L, 1L, 20L, 2L);
+        assertThat(calls.require(us.snapshot(), "a").total()).isEqualTo(20);
     }
 
     @Test
