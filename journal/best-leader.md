@@ -20,12 +20,29 @@ Each round trip is a mean, since withheld cores show in the tail and a queue fee
 
 ## When to move
 
-It takes 1.5 times the best follower's figure and 1 ms more, for 8 s on balance. Those numbers are a guess between noise and the factor of 1.9 that we saw. The factor was 1.4 at first, and three servers on the same saturated cores then moved the lead for 17.3 ms against 11.2. They have not been tuned on real machines.
+It takes 1.5 times the best follower's figure and 1 ms more, for 30 s on balance. Those numbers are a guess between noise and the factor of 1.9 that we saw. The factor was 1.4 at first, and three servers on the same saturated cores then moved the lead for 17.3 ms against 11.2. 
 
 A leader's packets and interrupts can still slow its pings, and no passive measure tells that from a bad host. So a handover is also a trial. After 30 s, the smaller of the old leader's gain and the new one's loss is taken for the burden of leading.
 It is added to the followers' figures for ten minutes. Load alone therefore costs at most one needless handover in that time.
 
-A store that returned used to get its lead back 5 s later, with cold code and for no gain. A successor that leads nothing else now keeps it.
+A store that returned used to get its lead back 5 s later, with cold code and for no gain. After a restart of all stores at full load, that cost 4 s at two thirds of the rate. The winner of an election now keeps the lead, if it leads nothing else.
+
+## On real machines
+
+The first version waited 8 s, left elections alone and moved no replica. In one run of full `peak` on 46 machines, whose leader was frozen, it moved the lead four times.
+
+| When | From, in ms | To | Verdict |
+|---|---|---|---|
+| While the data was loaded | 10.5 | 6.5 | Right. That host withheld 2.2 of 6 cores |
+| 12 s into the load | 22.4 | 5.9 | Probably wrong. That store had 6 as a follower before and after, and may have been compiling its code |
+| 10 s after the election | 37.1 | 5.9 | Right, but late. The election had gone to the first row's bad store, which made 10,000 to 16,000 commits a second |
+| After the collapse that followed | 23.2 | 4.9 | Probably wrong, as in the second row |
+
+So our guess that the control loop hardly feels the load was wrong: a leader in trouble has four times its usual figure. A follower's figure is the reliable one. Hence three changes, none of which has run on real machines yet.
+
+- A leader gets 30 s, counted afresh after each change.
+- A follower that is a fifth and 0.5 ms worse than another stands last. All replicas go by the same reported figures, so they seldom disagree. If it wins all the same, by a longer log, it is judged by the figure that it had as a follower, and hands over. In the simulation that is 1.5 s after the death.
+- A follower that stays far worse than an idle spare gives its replica to that spare.
 
 ## In the simulation
 
@@ -33,13 +50,13 @@ A store that returned used to get its lead back 5 s later, with cold code and fo
 
 | Story | Handovers |
 |---|---|
-| The leader's round trip doubles, and later its successor's does | One each, within 16 and 20 s. No call takes 100 ms |
+| The leader's round trip doubles, and later its successor's does | One each, within 38 and 42 s. No call takes 100 ms |
 | The leader's loops wake up to 3 ms late | One |
-| Whoever leads has three times the round trip, for 70 s | One |
+| Whoever leads has three times the round trip, for 100 s | One |
 | Each second, a store pauses for 100 ms and each round trip is drawn between 2.7 and 5.4 ms | None in 60 s |
 
 ## What it does not do
 
-- It chooses only among the group's replicas. A better store that holds none stays a spare.
+- It learns no burden of following. A busy follower may lose its replica to an idle spare for nothing, once in ten minutes.
 - It does not measure disks. A leader with a slow one commits on its two followers.
 - A new leader of the directory has forgotten the burden.

@@ -20,6 +20,9 @@ public interface Replica {
      */
     void announceCommits(boolean atOnce);
 
+    /** Names the voters that should stand after the others. If the replicas disagree about that, an election may only take longer. */
+    void rankLast(List<Integer> voters);
+
     /** Asks a leader to pass leadership on. It does nothing unless that replica is a voter and has caught up. */
     void handOver(int server);
 

@@ -82,6 +82,7 @@ public final class Paths implements Mesh {
     private final class Peer {
         final AtomicLong silenceMicros = new AtomicLong();
         volatile @Nullable Heard heard;
+        volatile long latencyMicros;
         ToServer.@Nullable Gaps gaps;
 
         boolean isUnheard() {
@@ -273,6 +274,16 @@ public final class Paths implements Mesh {
     public long uptimeMicros(int server) {
         Heard heard = ifUp(server);
         return heard == null ? 0 : monotonicMicros.getAsLong() - heard.upSinceMicros();
+    }
+
+    /** Returns what a commit would spend in the network if the store led, as it has last reported, or 0 if that is not known. */
+    public long latencyMicros(int store) {
+        Peer peer = peers.get(store);
+        return peer == null || !isUp(store) ? 0 : peer.latencyMicros;
+    }
+
+    public void onLatency(int store, long micros) {
+        peer(store).latencyMicros = micros;
     }
 
     public boolean isFitToLead(int server, int group) {

@@ -45,14 +45,14 @@ public final class Placer {
 
     private final Control control;
     private final Deque<Begun> begun = new ArrayDeque<>();
-    private final LeaderChoice leaders;
+    private final StoreChoice choice;
     private final Map<Integer, Long> awayTicksByServer = new TreeMap<>();
     private @Nullable Situation inOrder;
     private boolean submitting;
 
     public Placer(Control control, RoundTrips roundTrips) {
         this.control = control;
-        leaders = new LeaderChoice(control.paths(), roundTrips);
+        choice = new StoreChoice(control.paths(), roundTrips);
     }
 
     /** Keeps track of how long stores have been away, and leaders slow. */
@@ -70,7 +70,7 @@ public final class Placer {
             }
         }
         if (isLeading) {
-            leaders.tick(directory.layout(), health(directory.layout()));
+            choice.tick(directory.layout(), health(directory.layout()));
         }
     }
 
@@ -87,7 +87,7 @@ public final class Placer {
         if (isLeading && directory != null && !submitting) {
             Layout layout = directory.layout();
             Planner.Health health = health(layout);
-            neededStep(layout, health).or(() -> leaders.next(layout, health)).ifPresent(step -> {
+            neededStep(layout, health).or(() -> choice.next(layout, health)).ifPresent(step -> {
                 note(step.description());
                 submit(step.command());
             });

@@ -156,6 +156,11 @@ final class ReplicaSupervisor {
     private void tick() {
         ReplicaStatus status = replica.status();
         onStatus.accept(status);
+        replica.rankLast(RoundTrips.slowerOf(
+                status.voters().stream()
+                        .filter(voter -> voter != status.leader())
+                        .toList(),
+                control.paths()));
         watchProgress(status);
         passOnFloor();
         Directory directory = control.copy().latest();
@@ -317,12 +322,14 @@ final class ReplicaSupervisor {
         }
     }
 
-    /** Leaves out the candidates that are short of processor time, unless all are. */
+    /** Leaves out the candidates that are short of processor time, unless all are, and then those with a clearly worse latency. */
     private List<Integer> withTimeToSpare(List<Integer> candidates) {
         List<Integer> others = candidates.stream()
                 .filter(server -> !control.paths().isFarBusier(server))
                 .toList();
-        return others.isEmpty() ? candidates : others;
+        List<Integer> fit = others.isEmpty() ? candidates : others;
+        List<Integer> slower = RoundTrips.slowerOf(fit, control.paths());
+        return fit.stream().filter(server -> !slower.contains(server)).toList();
     }
 
     private void explainWaitFor(int server) {

@@ -48,6 +48,11 @@ final class RoundTimer implements StateMachine {
             }
 
             @Override
+            public void rankLast(List<Integer> voters) {
+                replica.rankLast(voters);
+            }
+
+            @Override
             public void handOver(int server) {
                 replica.handOver(server);
             }

@@ -7,11 +7,13 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Measures each store's <em>latency</em>, which is what a commit would spend in the network if that store led: the round trip to the median
@@ -22,6 +24,7 @@ import java.util.function.Predicate;
 public final class RoundTrips {
     private static final int PING_EVERY_TICKS = 2;
     private static final int AVERAGED_PINGS = 16;
+    private static final long CLEAR_MICROS = 500;
 
     /** A ping counts for at most this much more than twice the average, so that one pause says little. */
     private static final long OUTLIER_MICROS = Micros.ofMillis(10);
@@ -31,7 +34,7 @@ public final class RoundTrips {
     private final Control control;
     private final Courier courier;
     private final Map<Integer, Average> byPeer = new HashMap<>();
-    private final Map<Integer, Long> latencyByStore = new HashMap<>();
+    private final Map<Integer, Long> unburdenedByStore = new HashMap<>();
     private long ticks;
 
     public RoundTrips(Control control, Courier courier) {
@@ -39,9 +42,32 @@ public final class RoundTrips {
         this.courier = courier;
     }
 
-    /** Returns what the store has last reported, or 0 if it has yet to find out. */
-    long latencyMicros(int store) {
-        return latencyByStore.getOrDefault(store, 0L);
+    /** Returns the latency that the store had when it last led no data group, or 0. */
+    long unburdenedMicros(int store) {
+        return unburdenedByStore.getOrDefault(store, 0L);
+    }
+
+    /** Returns those of the stores that are clearly slower than the best. Such a choice costs nothing, so a small difference will do. */
+    static List<Integer> slowerOf(List<Integer> stores, Paths paths) {
+        long bestMicros = stores.stream()
+                .mapToLong(paths::latencyMicros)
+                .filter(micros -> micros > 0)
+                .min()
+                .orElse(0);
+        return stores.stream()
+                .filter(store -> paths.latencyMicros(store) > bestMicros * 6 / 5 + CLEAR_MICROS)
+                .toList();
+    }
+
+    private void note(int store, long latencyMicros) {
+        control.paths().onLatency(store, latencyMicros);
+        Directory directory = control.copy().latest();
+        if (directory != null
+                && IntStream.rangeClosed(1, directory.layout().highestGroup())
+                        .mapToObj(control.paths()::leaderOf)
+                        .noneMatch(leader -> leader != null && leader.server() == store)) {
+            unburdenedByStore.put(store, latencyMicros);
+        }
     }
 
     /** Only a store needs to tick. */
@@ -56,13 +82,13 @@ public final class RoundTrips {
         long latency = toGateways.length == 0 || toStores.length == 0
                 ? 0
                 : toGateways[(toGateways.length - 1) / 2] + toStores[0];
-        latencyByStore.put(control.self(), latency);
+        note(control.self(), latency);
         var ping = new ToServer.Ping(control.loop().nowMicros(), latency);
         peers.forEach(peer -> courier.send(Mailbox.ofServer(peer.id()), ping));
     }
 
     public void onPing(int store, ToServer.Ping ping) {
-        latencyByStore.put(store, ping.latencyMicros());
+        note(store, ping.latencyMicros());
         courier.send(Mailbox.ofServer(store), new ToServer.Pong(ping.sentAtMicros()));
     }
 

@@ -13,6 +13,7 @@ import dev.hawser.replication.wal.GroupLog;
 import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Context {
     final Mesh mesh;
     final GroupLog log;
     final GuardedDisk disk;
+
+    /** The voters that stand after the others. */
+    List<Integer> rankedLast = List.of();
 
     private long incarnation;
     private Credential credential = Credential.REJOINING;

@@ -88,11 +88,12 @@ final class Election {
     void waitForLeader() {
         ballots = null;
         int rank = 0;
-        for (int voter : raft.members().voters()) {
-            if (voter == context.self) {
-                break;
-            }
-            rank += voter == raft.leader() ? 0 : 1;
+        boolean isLast = context.rankedLast.contains(context.self);
+        boolean isListedEarlier = true;
+        for (Integer voter : raft.members().voters()) {
+            isListedEarlier &= voter != context.self;
+            boolean goesFirst = context.rankedLast.contains(voter) == isLast ? isListedEarlier : isLast;
+            rank += goesFirst && voter != raft.leader() ? 1 : 0;
         }
         staggerMicros = rank * context.settings.heartbeatMicros();
         deadlineMicros = context.listenedMicros() + timeoutMicros() + staggerMicros;

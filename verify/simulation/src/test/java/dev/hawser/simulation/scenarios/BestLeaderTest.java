@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -11,6 +12,8 @@ import dev.hawser.simulation.world.Dice;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One group on three stores, with round trips of about 2.7 ms. No call may fail. */
 class BestLeaderTest {
@@ -34,12 +37,12 @@ class BestLeaderTest {
         SimulatedServer best =
                 stores.stream().filter(store -> store != first).toList().get(1);
         slowAllBut(best);
-        assertThat(handOversIn(16, () -> {})).isEqualTo(1);
+        assertThat(handOversIn(38, () -> {})).isEqualTo(1);
         assertThat(leader()).isEqualTo(best);
 
-        assertThat(handOversIn(30, () -> {})).isZero();
+        assertThat(handOversIn(31, () -> {})).isZero();
         slowAllBut(first);
-        assertThat(handOversIn(20, () -> {})).isEqualTo(1);
+        assertThat(handOversIn(42, () -> {})).isEqualTo(1);
         assertThat(leader()).isEqualTo(first);
         assertThat(writers.longestWaitMillis()).isLessThan(100);
     }
@@ -47,14 +50,14 @@ class BestLeaderTest {
     @Test
     void andOneWhoseHostWithholdsCores() {
         first.process().starve(3_000);
-        assertThat(handOversIn(15, () -> {})).isEqualTo(1);
+        assertThat(handOversIn(37, () -> {})).isEqualTo(1);
     }
 
     @Test
     void slownessThatGoesWithTheLeadCostsOneTrial() {
         Runnable burdenTheLeader = () -> stores.forEach(
                 store -> story.cluster.meshes().makeLate(store.id(), store == leader() ? 2 * ROUND_TRIP_MICROS : 0));
-        assertThat(handOversIn(70, burdenTheLeader)).isEqualTo(1);
+        assertThat(handOversIn(100, burdenTheLeader)).isEqualTo(1);
     }
 
     @Test
@@ -75,6 +78,67 @@ class BestLeaderTest {
         first.start();
         assertThat(handOversIn(15, () -> {})).isZero();
         assertThat(new Operator(story).status().settled()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+    void theBetterFollowerSucceedsALeaderThatDiesOrStops(int index, boolean dies) {
+        SimulatedServer better = slowOneFollowerButNot(index);
+        if (dies) {
+            first.cutPower();
+        } else {
+            first.stop();
+        }
+        story.passMillis(600);
+        assertThat(leader()).isEqualTo(better);
+        assertThat(writers.longestWaitMillis()).isLessThan(520);
+    }
+
+    @Test
+    void aSlowFollowerThatWinsByItsLongerLogSoonHandsOver() {
+        SimulatedServer better = slowOneFollowerButNot(0);
+        story.cluster.meshes().tap((from, to, parcel) -> from != first.id() || to.server() != better.id());
+        story.passMillis(40);
+        first.cutPower();
+        story.passMillis(1_000);
+        assertThat(leader()).isNotIn(first, better);
+        story.passMillis(2_000);
+        assertThat(leader()).isEqualTo(better);
+    }
+
+    @Test
+    void aFollowerThatStaysSlowGivesItsReplicaToASpare() {
+        SimulatedServer spare = story.cluster.addServer(true, false);
+        spare.start();
+        SimulatedServer better = slowOneFollowerButNot(0);
+        story.passMillis(32_000);
+        assertThat(new Operator(story)
+                        .awaitStatus(ClusterStatus::settled)
+                        .groups()
+                        .get(1)
+                        .wanted())
+                .containsExactlyInAnyOrder(first.id(), better.id(), spare.id());
+        assertThat(writers.longestWaitMillis()).isLessThan(100);
+    }
+
+    @Test
+    void norIsItAfterAllStoresHaveRestarted() {
+        // A longer log decides the next election.
+        first.cutPower();
+        story.passMillis(520);
+        stores.forEach(SimulatedServer::cutPower);
+        stores.forEach(SimulatedServer::start);
+        story.passMillis(1_000);
+        assertThat(leader()).isNotEqualTo(first);
+        assertThat(handOversIn(10, () -> {})).isZero();
+    }
+
+    private SimulatedServer slowOneFollowerButNot(int index) {
+        List<SimulatedServer> followers =
+                stores.stream().filter(store -> store != first).toList();
+        story.cluster.meshes().makeLate(followers.get(1 - index).id(), 2 * ROUND_TRIP_MICROS);
+        story.passMillis(6_000);
+        return followers.get(index);
     }
 
     private void slowAllBut(SimulatedServer best) {

@@ -20,6 +20,9 @@ final class NotingReplica implements Replica {
     public void announceCommits(boolean atOnce) {}
 
     @Override
+    public void rankLast(List<Integer> voters) {}
+
+    @Override
     public void handOver(int server) {}
 
     @Override
