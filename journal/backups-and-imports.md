@@ -48,6 +48,7 @@ The imports are of [two million containers](backups-and-imports/containers.py), 
 On those four cores an export took 12 s. A backup of four million objects, half of them in one share, wrote 523 MB in 21 s with a heap of 64 MB.
 
 Under `moves` on the 32 cores, before the fsync was mended, a killed backup was 5.6 s behind at 50,000 commits a second, and 0.6 s at 86,000. A third run gave no figure.
+Afterwards, with one server on the four cores, it was 0.22, 0.06 and 0.22 s behind at about 35,000.
 
 ## Open
 
