@@ -30,10 +30,12 @@ final class EarlyFold implements Runnable {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency rests on it.
     public void run() {
         Tail wanted = tail.get();
         if (wanted != null) {
-            pages = wanted.fold(count);
+            // A woken body is often put on this core, and would wait out the fold while a whole queue waits for it.
+            pages = wanted.fold(count, Thread::yield);
         }
         over = true;
     }

@@ -14,6 +14,7 @@ final class Fold {
     private static final int SPARSE_BYTES = PageWriter.MAX_BYTES / 4;
 
     private static final int CACHE_LINE_BYTES = 64;
+    private static final int PAGES_PER_PAUSE = 16;
 
     private final SortedChanges changes;
     private final TreeEditor<byte[]> byBound;
@@ -36,8 +37,12 @@ final class Fold {
         bytes = base.bytes();
     }
 
-    Pages run() {
-        while (next < changes.count()) {
+    /** Runs the task after every few pages. */
+    Pages run(Runnable pause) {
+        for (int pages = 0; next < changes.count(); pages++) {
+            if (pages % PAGES_PER_PAUSE == 0) {
+                pause.run();
+            }
             walk = walk.movedTo(changes, next);
             Key bound = walk.bound();
             mergePage();

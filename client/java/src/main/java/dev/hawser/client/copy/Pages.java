@@ -137,10 +137,14 @@ public final class Pages {
     }
 
     Pages with(SortedChanges changes) {
+        return with(changes, () -> {});
+    }
+
+    Pages with(SortedChanges changes, Runnable pause) {
         if (changes.count() == 0) {
             return this;
         }
-        Pages later = new Fold(this, changes).run();
+        Pages later = new Fold(this, changes).run(pause);
         if (!counts.isEmpty()) {
             later.counts = counts.stream()
                     .map(known -> carriedTo(later, known))

@@ -165,11 +165,16 @@ final class Tail {
 
     /** Returns the objects as they were after so many changes. It goes on from the last fold, by any thread, if it can. */
     Pages fold(int through) {
+        return fold(through, () -> {});
+    }
+
+    /** Does the same, and runs the task after every few pages. */
+    Pages fold(int through, Runnable pause) {
         Folded last = folded;
         Pages start = last == null || last.count > through ? null : last.pages.get();
         int from = last == null || start == null ? 0 : endOf(last.count);
         var rest = new SortedChanges(new Slice(changes, from, endOf(through) - from));
-        Pages pages = (start == null ? base : start).with(rest);
+        Pages pages = (start == null ? base : start).with(rest, pause);
         folded = new Folded(new WeakReference<>(pages), through);
         return pages;
     }
