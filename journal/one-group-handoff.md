@@ -1,5 +1,7 @@
 # What is left of a handoff with one group?
 
+[Turns on one log](one-log/turns.md) has later figures.
+
 ## The problem
 
 With one group and a round trip of 1.5 ms, the header changed hands in 7.0 to 7.3 ms, beside a bare floor of 4.7 to 4.9. The goal is 1.15 times the floor. **It is not met, and the final code has not been timed on a quiet machine.**
