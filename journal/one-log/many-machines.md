@@ -62,3 +62,22 @@ The hottest methods are hash look-ups, prefetchers and copies, so the thread see
 ## The question
 
 Deciding now takes a quarter of the time in the store's harness, applying and the sockets have threads of their own, and waiting turns are not repeated. One machine cannot hold the whole port, and its cores are twice as fast as these, so it cannot say whether one group now carries 60,000 commits a second, or what limits it next.
+
+## One group carries it
+
+The code was `ad61df46` with a window for attempts in the lanes. The host withheld 1.6 to 2.2 of the first store's six cores throughout.
+
+| | 96 cores | The prototype, led by that first store | 48 cores, by the second |
+|---|---|---|---|
+| Commits a second | 60,011 | 60,123 | 60,000 |
+| p99, ms: ordinary; `hotEntry`; header | 70; 135; 103 | 111; 229; 918 | about 80; 160; 90 |
+| Handoff and floor, ms | 6.95; 5.25 | 8.82 | |
+| Servers' cores | 14.2 | 4.2 | |
+
+The leader's thread was 43% busy, which is 7 µs a commit. Ten of the fourteen cores went to the gateways, and a third of their lanes' time to writing frames to sockets. A vote took 12.5 ms at the gateway, of which the batch and the log were 4.4. The lead left the bad store by itself, but that store went on feeding gateways.
+
+**A frozen leader made it collapse.** The election took 0.46 s, but the bad store won it, and made 10,000 to 16,000 commits a second while three good stores stood idle. When a good store took over ten seconds later, it made 24,000 to 63,000, and the port was not normal by the end of the run. So a backlog still made commits dearer.
+
+**After a restart of all stores,** on 48 cores, they listened after 4 s, had a leader after 7.7 s, and committed after 15 s. Ordinary calls were normal 3 s later, but the header's backlog lasted over 30 s: in a long queue a handoff took 9.9 ms at the median, and 10 is all that it may take.
+
+We had guessed that speed was all that one group lacked. Being fast enough on the best store says nothing of the store that an election picks.

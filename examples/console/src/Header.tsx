@@ -2,6 +2,7 @@ import type { ConnectionState, Hawser } from '@hawser/client';
 import { useSnapshotAge, useUnavailableShares } from '@hawser/client/react';
 import { useState } from 'react';
 import { Colleagues } from './Colleagues';
+import { Finder } from './Finder';
 import logo from './logo.svg';
 import type { Area } from './port/model';
 import type { Port } from './port/port';
@@ -34,6 +35,7 @@ export function Header({
       <h1>
         Hawser <span>Planner console</span>
       </h1>
+      <Finder port={port} />
       <div className="connection" role="status">
         <i /> <b>{STATE_NAMES[state]}</b> snapshot age <Age hawser={port.hawser} />
       </div>

@@ -46,6 +46,18 @@ test('the map and the schedule move by themselves, and the cluster panel fills i
   await expect.poll(() => ada.page.locator('.hot').innerText()).toMatch(/manifest\/revision.*\d conflicts?/s);
 });
 
+test('a container is found by its number, however that is typed', async () => {
+  const [place, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
+  for (const [typed, answer] of [
+    [number.toLowerCase().replace(' ', ''), new RegExp(`^${number} was just seen at Customs.* ${place.slice(-3)}$`)],
+    ['<b>', /^<B> is not in the port$/],
+  ] as const) {
+    await ada.page.getByRole('searchbox').fill(typed);
+    await ada.page.keyboard.press('Enter');
+    await expect.poll(() => ada.page.locator('.finder output').innerText()).toMatch(answer);
+  }
+});
+
 test('a move between shares is pending, then confirmed, and seen on the other page', async () => {
   const [from, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
   const to = (await ada.emptyPlacesIn(RAIL))[0]!;
