@@ -164,14 +164,14 @@ class CommandsTest {
     }
 
     @Test
-    void aNewClusterHasOneGroupUnlessItHasManyStores() {
+    void aNewClusterHasOneGroupHoweverManyStoresItHas() {
         for (int stores : List.of(5, 6)) {
             List<Object> init = new ArrayList<>(List.of("init", "--id", 1, "--data", folder.resolve("of-" + stores)));
             for (int id = 2; id <= stores; id++) {
                 init.add("--seed=%d=127.0.0.1:%d".formatted(id, 7400 + id));
             }
 
-            assertThat(run(init.toArray()).out()).contains(stores == 5 ? "with 1 groups" : "with 12 groups");
+            assertThat(run(init.toArray()).out()).contains("with 1 groups");
         }
     }
 
