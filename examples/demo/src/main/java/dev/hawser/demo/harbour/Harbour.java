@@ -38,7 +38,7 @@ public final class Harbour {
                 var console = new ConsoleServer(consoleFiles, port, cluster.addresses())) {
             List<Area> areas = Area.openAll(hawser);
             hawser.admin("create-index", """
-                    {"name": "number", "pattern": "port/*", "map": "slots", "field": "number", "unique": true}""");
+                    {"name": "number", "pattern": "port/*", "map": "slots", "field": "number", "unique": false}""");
             Set<String> numbers = hawser.transact(tx -> Stock.load(tx, areas));
             var auditor = new Auditor(areas, numbers);
             hawser.watch(ForkJoinPool.commonPool(), (snapshot, changes) -> auditor.check(snapshot));
