@@ -41,12 +41,12 @@ public class Flood {
     }
 
     void listen(DataInputStream in, ToGateway.Open open) {
+        var packets = new PacketReader();
         try {
             for (long bytes = 0; ; ) {
                 byte[] packet = in.readNBytes(in.readInt());
                 long received = bytes += packet.length;
-                for (var reader = new ByteReader(packet); reader.hasMore(); ) {
-                    ToProcess message = ToProcess.read(reader);
+                for (ToProcess message : packets.read(packet)) {
                     switch (message) {
                         case ToProcess.Opened opened -> shares.complete(opened.shares().stream().sorted().toList());
                         case ToProcess.Welcome welcome -> say(open);

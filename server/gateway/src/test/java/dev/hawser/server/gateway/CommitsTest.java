@@ -312,13 +312,20 @@ class CommitsTest {
         for (int i = 0; i < 4_000; i++) {
             scene.submit(process, yard);
         }
-        assertThat(scene.first.take(Validate.class)).hasSize(1_500);
+        List<Validate> sent = scene.first.take(Validate.class);
+assertThat(sent).hasSize(256);
         assertThat(process.take(Refused.class))
                 .hasSize(2_500)
                 .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
 
-        scene.submit(scene.process(yard), yard);
-        assertThat(scene.first.take(Validate.class)).hasSize(1);
+        scene.submit(scene.process(yard), yard); assertThat(scene.first.take(Validate.class)).hasSize(1);
+
+while (!sent.isEmpty()) {
+sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
+scene.runMillis(1);
+sent = scene.first.take(Validate.class);
+}
+assertThat(process.take(Committed.class)).hasSize(1_500);
     }
 
     @Test
@@ -326,6 +333,7 @@ class CommitsTest {
         Set<TxId> seen = new HashSet<>();
         Deque<Attempt> queue = new ArrayDeque<>();
         int repeats = 0;
+int unanswered = 0;
         for (int millis = 0; millis < 6_000; millis++) {
             scene.submit(process, yard);
             scene.submit(process, yard);
@@ -336,9 +344,10 @@ class CommitsTest {
                     repeats++;
                 }
             }
-            scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
-            assertThat(millis < 3_000 || queue.size() < 600).isTrue();
             scene.first.take(ToGroup.class);
+scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
+unanswered += 1 - process.take(Refused.class).size();
+assertThat(millis < 3_000 || unanswered < 600).isTrue();
             scene.runMillis(1);
         }
         assertThat(repeats).isZero();

@@ -311,7 +311,8 @@ class LimitsTest {
 
         process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 10_100, 2), scene.yard)));
         scene.submit(scene.process(scene.yard), scene.yard);
-        assertThat(scene.first.take(Validate.class)).hasSize(2);
+assertThat(process.take(Refused.class)).isEmpty();
+assertThat(scene.first.take(Validate.class)).hasSize(1);
     }
 
     @Test
@@ -506,13 +507,13 @@ class LimitsTest {
                         queue.add(validate.attempt());
                     }
                 }
-                int due = (millis + 1) * votesPerSecond / 1_000 - millis * votesPerSecond / 1_000;
+                scene.first.take(ToGroup.class);
+int due = (millis + 1) * votesPerSecond / 1_000 - millis * votesPerSecond / 1_000;
                 for (int served = 0; served < due && !queue.isEmpty(); served++) {
                     scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
                 }
-                scene.first.take(ToGroup.class);
-                scene.runMillis(1);
-            }
-        }
-    }
+scene.runMillis(1);
+}
+}
+}
 }

@@ -1,4 +1,7 @@
 package dev.hawser.server.gateway.commits;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.WaitForecast;
@@ -6,6 +9,9 @@ import dev.hawser.kernel.runtime.WaitForecast;
 /**
  * The attempts on which one lane awaits one group's vote. They are a queue, which refuses by the same {@link WaitForecast} as the
  * queues in a process.
+ *
+ * <p>The group is sent only a <i>window</i> of them, which is enough to keep it busy. The rest are held back here, where they cost its leader
+ * nothing, and do not stand in the way of the questions by which gateways stay in touch with it.
  *
  * <p>Clients hold back long before this. It is for those that don't, and for crowds of which each sends little.
  */
@@ -24,7 +30,12 @@ final class GroupLoad {
 
     private final Silence silence;
     private final WaitForecast forecast;
-    private int awaited;
+    private final Map<InFlight, Runnable> heldBack = new LinkedHashMap<>();
+
+/** The attempts that have been let through to the group, and have no verdict yet. */
+private int letThrough;
+
+private int awaited;
     private long usualMicros;
     private long newestAnsweredMicros = Long.MIN_VALUE;
 
@@ -57,10 +68,47 @@ final class GroupLoad {
     }
 
     boolean isFull() {
-        return awaited >= Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(BUSY_TICKS)))
-                && forecast.predictedWaitMicros(awaited, (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS))
-                        > silence.microsOf(LONGEST_WAIT_TICKS);
-    }
+return inHand() >= window() && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS)) > silence.microsOf(LONGEST_WAIT_TICKS);
+}
+
+boolean hasRoom() {
+return letThrough < window();
+}
+
+void onLetThrough() {
+letThrough++;
+}
+
+/** Keeps an attempt here, and runs the task once there is room. */
+void holdBack(InFlight flight, Runnable goOn) {
+heldBack.put(flight, goOn);
+}
+
+/** Hears that an attempt has ended, and tells whether any is held back. */
+boolean forgetAndHoldsBack(InFlight flight) {
+letThrough -= flight.isLetThrough ? 1 : 0;
+if (!heldBack.isEmpty()) {
+heldBack.remove(flight);
+}
+return !heldBack.isEmpty();
+}
+
+void fillRoom() {
+while (hasRoom() && !heldBack.isEmpty()) {
+Iterator<Runnable> oldest = heldBack.values().iterator();
+Runnable goOn = oldest.next();
+oldest.remove();
+goOn.run();
+}
+}
+
+private int window() {
+return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(BUSY_TICKS)));
+}
+
+private int inHand() {
+return awaited + heldBack.size();
+}
 
     /** Tells whether the group has voted on anything that it was first asked after the time. */
     boolean hasAnsweredSince(long micros) {
@@ -73,6 +121,6 @@ final class GroupLoad {
     }
 
     void tick(long nowMicros) {
-        forecast.advance(nowMicros, awaited);
+        forecast.advance(nowMicros, inHand());
     }
 }

@@ -67,6 +67,9 @@ final class InFlight {
 
     boolean rechecking;
 
+/** Whether it takes room in its groups' windows. */
+boolean isLetThrough;
+
     InFlight(AttemptId id, EncodedParts parts, Committer from, List<Integer> groups, Runnable afterVerdict) {
         this.id = id;
         this.writes = !parts.writeNothing();
