@@ -1,4 +1,5 @@
 package dev.hawser.server.gateway.hub;
+import java.util.Comparator;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -13,6 +14,7 @@ import java.util.Map;
  *
  * <p>A follower is judged only against the leader: it is left if the feed does not soon reach the time with which the leader has answered a
  * round. Silence merely makes the hub ask early. Otherwise a pause of the leader, or a slow disk, would send all hubs to it at once.
+ * One that is often a little late, as when its host withholds processors, is left too, but only for another follower.
  */
 final class FeedSource {
     static final int LEADER = 0;
@@ -25,7 +27,13 @@ final class FeedSource {
 
     private static final int LONGEST_SHUN_TICKS = 160;
 
-    private record Shun(int ticks, long untilMicros) {}
+    /** A follower counts as slow from about one late round in twenty, among the last fifty. */
+private static final double SLOW_LATE_ROUNDS = 2.5;
+
+private static final int REMEMBERED_ROUNDS = 50;
+private static final int SLOW_TICKS = 300;
+
+private record Shun(int ticks, long untilMicros) {}
 
     /** The ways from this hub to one group's replicas. */
     interface Replicas {
@@ -46,7 +54,9 @@ final class FeedSource {
     private final GroupProgress progress;
     private final Runnable rewind;
     private final Map<Integer, Shun> shuns = new HashMap<>();
-    private int source = LEADER;
+    private final Map<Integer, Long> slowUntilMicros = new HashMap<>();
+private double lateRounds;
+private int source = LEADER;
     private Timer watch = Timer.NONE;
     private Timer trial = Timer.NONE;
     private long fedAtMicros;
@@ -78,14 +88,25 @@ final class FeedSource {
         if (source != LEADER && (trial.equals(Timer.NONE) || progress.closed().last() >= dueTime)) {
             trial.cancel();
             dueTime = progress.latestTime();
-            trial = loop.schedule(patienceMicros() + loop.nowMicros() - askedAtMicros, () -> {
-                trial = Timer.NONE;
-                if (progress.closed().last() < dueTime) {
-                    leave();
-                }
-            });
-        }
-    }
+            long restMicros = patienceMicros() / 2 + loop.nowMicros() - askedAtMicros;
+lateRounds -= lateRounds / REMEMBERED_ROUNDS;
+unlessFedWithin(patienceMicros() / 2, () -> {
+if (++lateRounds > SLOW_LATE_ROUNDS) {
+slowUntilMicros.put(source, loop.nowMicros() + SLOW_TICKS * tickMicros);
+}
+unlessFedWithin(restMicros, this::leave);
+});
+}
+}
+
+private void unlessFedWithin(long micros, Runnable action) {
+trial = loop.schedule(micros, () -> {
+trial = Timer.NONE;
+if (progress.closed().last() < dueTime) {
+action.run();
+}
+});
+}
 
     void tick() {
         askedAtMicros = loop.nowMicros();
@@ -104,7 +125,7 @@ final class FeedSource {
         return replicas.followers().stream()
                 .filter(follower ->
                         !shuns.containsKey(follower) || shuns.get(follower).untilMicros() <= loop.nowMicros())
-                .findFirst()
+                .min(Comparator.comparing(follower -> slowUntilMicros.getOrDefault(follower, Long.MIN_VALUE) > loop.nowMicros()))
                 .orElse(LEADER);
     }
 
@@ -136,6 +157,7 @@ final class FeedSource {
                     source, new ToGroup.FedBy(next, progress.fed().index()));
         }
         source = next;
+lateRounds = 0;
     }
 
     private void watchForSilence() {

@@ -19,8 +19,7 @@ import java.util.Objects;
  * Sends votes by way of the follower that feeds their gateway, so that a batch costs the leader a packet for each follower, and not for
  * each gateway. Such a vote could as well have been sent directly, so to its lane it is only one that the network has delayed.
  *
- * <p>A follower learns from the next batch that an entry is committed, so in a paced group the votes wait for that batch and share its
- * packet. In any other, the commit is announced at once, and they go with that.
+ * <p>Commits are announced at once meanwhile, and the votes share that packet.
  */
 final class VoteRoutes {
     private static final int LAPSE_TICKS = 3;
@@ -32,9 +31,7 @@ final class VoteRoutes {
     private final Replica replica;
     private final Map<Integer, Route> byGateway = new LinkedHashMap<>();
     private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
-    private Timer flushing = Timer.NONE;
-    private boolean isPaced;
-    private boolean isHurryPosted;
+    
 
     private static final class Route {
         final int follower;
@@ -61,10 +58,7 @@ final class VoteRoutes {
         this.state = state;
     }
 
-    void setPaced(boolean paced) {
-        isPaced = paced;
-        replica.announceCommits(!paced && !byGateway.isEmpty());
-    }
+    
 
     void send(Mailbox lane, ToLane voted) {
         if (byGateway.isEmpty() || !byGateway.containsKey(lane.server())) {
@@ -72,35 +66,16 @@ final class VoteRoutes {
             context.courier().send(lane, voted);
             return;
         }
-        if (gathered.isEmpty() && isPaced) {
-            flushing = context.loop().schedule(context.settings().lingerMicros(), this::flush);
-        } else if (gathered.isEmpty()) {
+        if (gathered.isEmpty()) {
             context.loop().execute(this::flush);
         }
-        voted.write(gatheredFor(lane));
+        voted.write(gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES)));
     }
 
-    /** Lets what has been sent to the lane wait for no batch, as a whole queue waits for it. */
-    void hurryTo(Mailbox lane) {
-        if (byGateway.containsKey(lane.server()) && !isHurryPosted) {
-            isHurryPosted = true;
-            context.loop().execute(() -> {
-                isHurryPosted = false;
-                flush();
-                replica.announceCommits(true);
-                setPaced(isPaced);
-            });
-        }
-    }
-
-    private ByteWriter gatheredFor(Mailbox lane) {
-        return gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES));
-    }
+    
 
     /** Sends the followers the votes that have been gathered. */
-    void flush() {
-        flushing.cancel();
-        flushing = Timer.NONE;
+    private void flush() {
         gathered.forEach((lane, votes) -> {
             Route route = Objects.requireNonNull(byGateway.get(lane.server()));
             var passOn = new ToGroup.PassOn(state.index(), lane.server(), lane.number(), votes.toSlice());
@@ -124,14 +99,13 @@ final class VoteRoutes {
         }
     }
 
-    void dropLapsed() {
+    void tick() {
         long sinceMicros = context.nowMicros() - context.paths().silence().microsOf(LAPSE_TICKS);
         new LinkedHashMap<>(byGateway).forEach((gateway, route) -> {
             if (route.heardAtMicros < sinceMicros) {
-                drop(gateway);
-            }
-        });
-    }
+                drop(gateway); } });
+replica.announceCommits(!byGateway.isEmpty());
+}
 
     /** The follower may be dead, so the votes that it may still hold are sent again. */
     private void drop(int gateway) {

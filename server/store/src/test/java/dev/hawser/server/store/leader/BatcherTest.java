@@ -36,8 +36,7 @@ class BatcherTest {
             new Stamps(state),
             decider,
             new Bundles(context, decider, new Crowding(1)),
-            margins,
-            () -> {});
+            margins);
     private final List<Haste> applied = new ArrayList<>();
 
     BatcherTest() {
