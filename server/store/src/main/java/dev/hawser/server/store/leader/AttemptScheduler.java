@@ -101,15 +101,23 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     @Override
-    public void onValidate(Mailbox lane, ToGroup.Validate message) {
-        onValidate(lane, message, null);
-    }
+public void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale) {
+take(lane, message, isLikelyStale, null);
+}
 
-    /** The task runs once the lane has been told that the attempt has lost to a rival. */
-    void onValidate(Mailbox lane, ToGroup.Validate message, @Nullable Runnable onLoss) {
-        var request =
-                new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
-        request.onLoss = onLoss;
+void onValidate(Mailbox lane, ToGroup.Validate message) {
+take(lane, message, false, null);
+}
+
+/** The task runs once the lane has been told that the attempt has lost to a rival. */
+void onValidate(Mailbox lane, ToGroup.Validate message, Runnable onLoss) {
+take(lane, message, true, onLoss);
+}
+
+private void take(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale, @Nullable Runnable onLoss) {
+var request = new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
+request.isLikelyStale = isLikelyStale;
+request.onLoss = onLoss;
         Request known = unanswered.get(request.id);
         if (known != null) {
             known.addLane(lane);
@@ -300,7 +308,7 @@ final class AttemptScheduler implements Bundles.Host {
                 request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
         request.isHot = false;
         request.givesWayToTurn = false;
-        if (request.onLoss != null || request.hasTurn() || turns.concern(request.attempt)) {
+        if (request.isLikelyStale || request.hasTurn() || turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
@@ -417,7 +425,10 @@ final class AttemptScheduler implements Bundles.Host {
         /** Whether it waits for an older turn, so that validating it again would show nothing. */
         boolean givesWayToTurn;
 
-        /** Whether it writes a hot key. */
+        /** Whether it is worth looking for a stale read, whose no needs no batch. */
+boolean isLikelyStale;
+
+/** Whether it writes a hot key. */
         boolean isHot;
 
         /** The other groups' votes, if this one votes last. */

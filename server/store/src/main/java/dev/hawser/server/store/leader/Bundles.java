@@ -39,7 +39,8 @@ final class Bundles {
         /** Tells whether a plain attempt may be decided without a closer look at turns and moves. */
         boolean admits(PlainAttempts attempts, int attempt);
 
-        void onValidate(Mailbox lane, ToGroup.Validate message);
+        /** Takes an attempt that needs a closer look. One that is plain and yet did not pass has most likely read something stale. */
+void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale);
 
         /** Hears of commits that have been applied, as {@code ToLane.Commits} has them. */
         void onCommitted(Mailbox lane, Slice commits);
@@ -170,7 +171,7 @@ final class Bundles {
                     // With an earlier rank it could spoil a turn that was granted while it waited here.
                     BundledAttempt ranked =
                             table.decode(row).rankedAt(context.clock().now());
-                    host.onValidate(lane, bundle.alone(ranked, context.group()));
+                    host.onUnbundled(lane, bundle.alone(ranked, context.group()), table.isPlain(row));
                     cut.takeNewlyQueued();
                 }
             }
