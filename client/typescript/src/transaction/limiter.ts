@@ -63,6 +63,8 @@ export class Limiter {
 
   /** Takes the limit below the floor if need be. The floors of a crowd can add up to more than their gateway can serve. */
   holdBack({ inFlight }: Load): void {
+    // The delay is a backlog. If that were taken for a longer way, it would stay for good.
+    this.#allSlowSinceMs = Infinity;
     this.#heldBack = { to: Math.max(1, Math.floor(Math.min(this.limit, inFlight) / 2)), atMs: performance.now() };
   }
 

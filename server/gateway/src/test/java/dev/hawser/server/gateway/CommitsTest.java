@@ -329,7 +329,22 @@ assertThat(process.take(Committed.class)).hasSize(1_500);
     }
 
     @Test
-    void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
+void aProcessWhoseAttemptsWereHeldBackForLongIsAskedOnceToSendLess() {
+for (int i = 0; i < 300; i++) {
+scene.submit(process, yard);
+}
+List<Validate> sent = scene.first.take(Validate.class);
+scene.first.vote(sent.get(0).attempt(), new Vote.Committed(Scene.START));
+scene.runMillis(800);
+assertThat(process.take(ToProcess.HoldBack.class)).isEmpty();
+
+sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
+scene.runMillis(1);
+
+assertThat(process.take(ToProcess.HoldBack.class)).hasSize(1);
+}
+
+@Test void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
         Set<TxId> seen = new HashSet<>();
         Deque<Attempt> queue = new ArrayDeque<>();
         int repeats = 0;

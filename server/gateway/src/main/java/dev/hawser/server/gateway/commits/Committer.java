@@ -1,4 +1,5 @@
 package dev.hawser.server.gateway.commits;
+import dev.hawser.kernel.wire.ToProcess;
 
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
@@ -12,12 +13,22 @@ public final class Committer {
     private final Caller caller;
     private final Budget.Account account;
 
-    Committer(Caller caller, Budget.Account account) {
+    private long mayAskAtMicros = Long.MIN_VALUE;
+
+Committer(Caller caller, Budget.Account account) {
         this.caller = caller;
         this.account = account;
     }
 
-    public Caller caller() {
+    public /** Asks the process to send less, unless it was asked within the pause. */
+void askToHoldBack(long nowMicros, long pauseMicros) {
+if (nowMicros >= mayAskAtMicros) {
+mayAskAtMicros = nowMicros + pauseMicros;
+caller.send(new ToProcess.HoldBack());
+}
+}
+
+Caller caller() {
         return caller;
     }
 

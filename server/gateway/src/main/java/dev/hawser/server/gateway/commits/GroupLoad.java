@@ -22,8 +22,11 @@ final class GroupLoad {
     /** A new leader, whose code is not yet optimised, is up to speed sooner. */
     private static final int SLOW_SPELL_TICKS = 65;
 
-    /** The group is always given what it gets through in so long, which keeps it busy. */
-    private static final int BUSY_TICKS = 5;
+    /** Nothing is refused while the group gets through all that waits in so long. */
+private static final int BUSY_TICKS = 5;
+
+/** It is sent what it gets through in so long, which keeps it busy even from another continent. */
+private static final int WINDOW_TICKS = 3;
 
     /** It is always given so many, as it may not have shown yet what it gets through. */
     private static final int LEAST_AWAITED = 256;
@@ -68,11 +71,11 @@ private int awaited;
     }
 
     boolean isFull() {
-return inHand() >= window() && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS)) > silence.microsOf(LONGEST_WAIT_TICKS);
+return inHand() >= servedIn(BUSY_TICKS) && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS)) > silence.microsOf(LONGEST_WAIT_TICKS);
 }
 
 boolean hasRoom() {
-return letThrough < window();
+return letThrough < servedIn(WINDOW_TICKS);
 }
 
 void onLetThrough() {
@@ -102,8 +105,7 @@ goOn.run();
 }
 }
 
-private int window() {
-return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(BUSY_TICKS)));
+private int servedIn(int ticks) { return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(ticks)));
 }
 
 private int inHand() {
