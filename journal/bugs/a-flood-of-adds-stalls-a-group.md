@@ -1,6 +1,6 @@
 # A flood of adds to one counter, in commits over two groups, costs a group its leader
 
-Reports: none. Harm: broken promise. State: partly fixed.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** a tester of hostile connections.
 
@@ -22,6 +22,6 @@ One run had the excess again: 8,192 ids were sent twice in one session, got one 
 The script was wrong to take that for a verdict, but the [wire format](../../docs/wire-format.md#committing) then warned only of copies from an earlier session. Both libraries count their copies.
 Of 48,510 calls of the Java library amid pauses, none of the 8,599 that were refused took effect. The TypeScript library was only read. The five large floods all lost sessions, as above.
 
-**What is left.** The ended sessions. Their cause is probably plain overload, but it was not traced, and no fix was tried. The simulation charges no processor time for a message, and real servers do not show it every time, so this is the one open bug without an expected failure.
-
-**For users.** A client of your own making that sends tens of thousands of commits at once to servers on saturated cores can make a gateway lose touch with the leaders for some seconds, and end the sessions of others, who must then reconnect.
+**The ended sessions.** A lane sent a group all that it had admitted, up to 16,384 attempts, and the hubs' rounds waited behind those of all lanes. Now it sends only what the group serves in 0.3 s, and at least 256, and holds the rest back. A process's only attempt, and a rerun, pass them.
+[Flood.java](../one-log/intake/Flood.java) repeats the flood, on three cores. Before, it ended six of nine sessions within 5 s, in its one valid run. In four runs since, with a window of 0.5 s, it ended none, and the others' commits took at most 0.5 to 1.7 s.
+`CommitsTest.aGreedySessionGetsHalfTheLaneAndLeavesRoomForOthers` demands the window.

@@ -1,6 +1,6 @@
 # Refusals go on after an outage or an overload has ended
 
-Reports: K34. Harm: broken promise. State: partly fixed.
+Reports: K34. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -26,10 +26,14 @@ No rule on arrivals can close that gap for nothing: callers who wait some time l
 The brief pauses give a true overload of hot keys or of a gateway half a second of queue once in 6.5 s. In `HotKeyBacklogTest` they raise its p99 by about 70 ms, to between 4.8 and 4.9 s.
 
 **Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` failed before, and `overload.test.ts` has it too.
-The test of that name in `HotKeyBacklogTest`, `WaitForecastTest.callersThatTryAgainAtOnceAreLetInWithinASlowSpell` and a test in `wait-forecast.test.ts` fail without the brief pauses. `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` is expected to fail.
+The test of that name in `HotKeyBacklogTest`, `WaitForecastTest.callersThatTryAgainAtOnceAreLetInWithinASlowSpell` and a test in `wait-forecast.test.ts` fail without the brief pauses.
 
 **Review.** A second person read the Java side of the fix and the expected failure, and found no fault. That was before the brief pauses. The stricter check of torture has its [verdict](../changed-tests.md).
 
 A tester read the brief pauses in both clients, and ran the Java one on real processes, once before and once after them. Six connections overloaded one key for 18 s, and then 200 callers tried again at once. The refusals ended within 2 s, against 10 s before. A thousand callers, more than a deadline can serve, were still refused in spells. The key's count matched the commits each time.
 
-**For users.** After an overload of hot keys, or of a gateway by clients that do not hold back, callers that repeat each refused call can keep the refusals going: for up to 13 s if they do so at once, and for up to 26 s if they wait a moment. The cluster works at full speed meanwhile.
+**One kind of pause.** A key's line has since been cut to one call, which halved that p99, so a full pause every 6.5 s now fits. It replaces the brief and the rare ones, in all queues and both clients, from 11.5 s into an overload.
+A pause also comes at once when the growth halves or doubles by more than chance, as it mostly does when the overload ends. `WaitForecastTest.callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload` has callers that wait from 10 ms to 1 s,
+and `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` passes. A true overload of hot keys or of a gateway now gets 1.5 s of queue once in 6.5 s.
+
+**What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. Those that wait over a second between tries may need several. Nothing in their arrivals tells them from an overload, so the design lists that as a limit.

@@ -313,42 +313,44 @@ class CommitsTest {
             scene.submit(process, yard);
         }
         List<Validate> sent = scene.first.take(Validate.class);
-assertThat(sent).hasSize(256);
+        assertThat(sent).hasSize(256);
         assertThat(process.take(Refused.class))
                 .hasSize(2_500)
                 .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
 
-        scene.submit(scene.process(yard), yard); assertThat(scene.first.take(Validate.class)).hasSize(1);
+        scene.submit(scene.process(yard), yard);
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
 
-while (!sent.isEmpty()) {
-sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
-scene.runMillis(1);
-sent = scene.first.take(Validate.class);
-}
-assertThat(process.take(Committed.class)).hasSize(1_500);
+        while (!sent.isEmpty()) {
+            sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
+            scene.runMillis(1);
+            sent = scene.first.take(Validate.class);
+        }
+        assertThat(process.take(Committed.class)).hasSize(1_500);
     }
 
     @Test
-void aProcessWhoseAttemptsWereHeldBackForLongIsAskedOnceToSendLess() {
-for (int i = 0; i < 300; i++) {
-scene.submit(process, yard);
-}
-List<Validate> sent = scene.first.take(Validate.class);
-scene.first.vote(sent.get(0).attempt(), new Vote.Committed(Scene.START));
-scene.runMillis(800);
-assertThat(process.take(ToProcess.HoldBack.class)).isEmpty();
+    void aProcessWhoseAttemptsWereHeldBackForLongIsAskedOnceToSendLess() {
+        for (int i = 0; i < 300; i++) {
+            scene.submit(process, yard);
+        }
+        List<Validate> sent = scene.first.take(Validate.class);
+        scene.first.vote(sent.get(0).attempt(), new Vote.Committed(Scene.START));
+        scene.runMillis(800);
+        assertThat(process.take(ToProcess.HoldBack.class)).isEmpty();
 
-sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
-scene.runMillis(1);
+        sent.forEach(validate -> scene.first.vote(validate.attempt(), new Vote.Committed(Scene.START)));
+        scene.runMillis(1);
 
-assertThat(process.take(ToProcess.HoldBack.class)).hasSize(1);
-}
+        assertThat(process.take(ToProcess.HoldBack.class)).hasSize(1);
+    }
 
-@Test void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
+    @Test
+    void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
         Set<TxId> seen = new HashSet<>();
         Deque<Attempt> queue = new ArrayDeque<>();
         int repeats = 0;
-int unanswered = 0;
+        int unanswered = 0;
         for (int millis = 0; millis < 6_000; millis++) {
             scene.submit(process, yard);
             scene.submit(process, yard);
@@ -360,9 +362,9 @@ int unanswered = 0;
                 }
             }
             scene.first.take(ToGroup.class);
-scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
-unanswered += 1 - process.take(Refused.class).size();
-assertThat(millis < 3_000 || unanswered < 600).isTrue();
+            scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
+            unanswered += 1 - process.take(Refused.class).size();
+            assertThat(millis < 3_000 || unanswered < 600).isTrue();
             scene.runMillis(1);
         }
         assertThat(repeats).isZero();

@@ -311,8 +311,8 @@ class LimitsTest {
 
         process.say(new ToGateway.Submit(scene.attempt(new TxId(0, 10_100, 2), scene.yard)));
         scene.submit(scene.process(scene.yard), scene.yard);
-assertThat(process.take(Refused.class)).isEmpty();
-assertThat(scene.first.take(Validate.class)).hasSize(1);
+        assertThat(process.take(Refused.class)).isEmpty();
+        assertThat(scene.first.take(Validate.class)).hasSize(1);
     }
 
     @Test
@@ -508,12 +508,12 @@ assertThat(scene.first.take(Validate.class)).hasSize(1);
                     }
                 }
                 scene.first.take(ToGroup.class);
-int due = (millis + 1) * votesPerSecond / 1_000 - millis * votesPerSecond / 1_000;
+                int due = (millis + 1) * votesPerSecond / 1_000 - millis * votesPerSecond / 1_000;
                 for (int served = 0; served < due && !queue.isEmpty(); served++) {
                     scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
                 }
-scene.runMillis(1);
-}
-}
-}
+                scene.runMillis(1);
+            }
+        }
+    }
 }

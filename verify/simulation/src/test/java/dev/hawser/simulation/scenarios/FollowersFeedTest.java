@@ -153,23 +153,26 @@ class FollowersFeedTest {
     }
 
     @Test
-void aFollowerThatIsOftenALittleLateIsLeftForTheOtherAndNotForTheLeader() {
-crowd();
-story.cluster.meshes().tap((from, to, parcel) -> {
-boolean isLate = from == follower.id() && to.kind() == Mailbox.Kind.HUB;
-if (isLate) {
-story.cluster.timeline().after(13_000, () -> story.cluster.meshes().deliverLate(from, to, parcel));
-}
-return !isLate;
-});
+    void aFollowerThatIsOftenALittleLateIsLeftForTheOtherAndNotForTheLeader() {
+        crowd();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            boolean isLate = from == follower.id() && to.kind() == Mailbox.Kind.HUB;
+            if (isLate) {
+                story.cluster
+                        .timeline()
+                        .after(13_000, () -> story.cluster.meshes().deliverLate(from, to, parcel));
+            }
+            return !isLate;
+        });
 
-story.passMillis(600);
+        story.passMillis(600);
 
-assertThat(sources().values()).as("only their own hubs").containsOnlyOnce(follower.id(), leader);
-assertThat(of(ToGroup.AskCopy.class)).isEmpty();
-}
+        assertThat(sources().values()).as("only their own hubs").containsOnlyOnce(follower.id(), leader);
+        assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+    }
 
-@Test void aFollowerFeedsNothingThatIsNotCommitted() {
+    @Test
+    void aFollowerFeedsNothingThatIsNotCommitted() {
         crowd();
         story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
         story.passMillis(200);

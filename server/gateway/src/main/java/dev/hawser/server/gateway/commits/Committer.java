@@ -1,6 +1,6 @@
 package dev.hawser.server.gateway.commits;
-import dev.hawser.kernel.wire.ToProcess;
 
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import java.util.BitSet;
@@ -15,20 +15,21 @@ public final class Committer {
 
     private long mayAskAtMicros = Long.MIN_VALUE;
 
-Committer(Caller caller, Budget.Account account) {
+    Committer(Caller caller, Budget.Account account) {
         this.caller = caller;
         this.account = account;
     }
 
-    public /** Asks the process to send less, unless it was asked within the pause. */
-void askToHoldBack(long nowMicros, long pauseMicros) {
-if (nowMicros >= mayAskAtMicros) {
-mayAskAtMicros = nowMicros + pauseMicros;
-caller.send(new ToProcess.HoldBack());
-}
-}
+    public
+    /** Asks the process to send less, unless it was asked within the pause. */
+    void askToHoldBack(long nowMicros, long pauseMicros) {
+        if (nowMicros >= mayAskAtMicros) {
+            mayAskAtMicros = nowMicros + pauseMicros;
+            caller.send(new ToProcess.HoldBack());
+        }
+    }
 
-Caller caller() {
+    Caller caller() {
         return caller;
     }
 

@@ -1,10 +1,10 @@
 package dev.hawser.server.gateway.commits;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.WaitForecast;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * The attempts on which one lane awaits one group's vote. They are a queue, which refuses by the same {@link WaitForecast} as the
@@ -23,10 +23,10 @@ final class GroupLoad {
     private static final int SLOW_SPELL_TICKS = 65;
 
     /** Nothing is refused while the group gets through all that waits in so long. */
-private static final int BUSY_TICKS = 5;
+    private static final int BUSY_TICKS = 5;
 
-/** It is sent what it gets through in so long, which keeps it busy even from another continent. */
-private static final int WINDOW_TICKS = 3;
+    /** It is sent what it gets through in so long, which keeps it busy even from another continent. */
+    private static final int WINDOW_TICKS = 3;
 
     /** It is always given so many, as it may not have shown yet what it gets through. */
     private static final int LEAST_AWAITED = 256;
@@ -35,10 +35,10 @@ private static final int WINDOW_TICKS = 3;
     private final WaitForecast forecast;
     private final Map<InFlight, Runnable> heldBack = new LinkedHashMap<>();
 
-/** The attempts that have been let through to the group, and have no verdict yet. */
-private int letThrough;
+    /** The attempts that have been let through to the group, and have no verdict yet. */
+    private int letThrough;
 
-private int awaited;
+    private int awaited;
     private long usualMicros;
     private long newestAnsweredMicros = Long.MIN_VALUE;
 
@@ -71,46 +71,49 @@ private int awaited;
     }
 
     boolean isFull() {
-return inHand() >= servedIn(BUSY_TICKS) && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS)) > silence.microsOf(LONGEST_WAIT_TICKS);
-}
+        return inHand() >= servedIn(BUSY_TICKS)
+                && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS))
+                        > silence.microsOf(LONGEST_WAIT_TICKS);
+    }
 
-boolean hasRoom() {
-return letThrough < servedIn(WINDOW_TICKS);
-}
+    boolean hasRoom() {
+        return letThrough < servedIn(WINDOW_TICKS);
+    }
 
-void onLetThrough() {
-letThrough++;
-}
+    void onLetThrough() {
+        letThrough++;
+    }
 
-/** Keeps an attempt here, and runs the task once there is room. */
-void holdBack(InFlight flight, Runnable goOn) {
-heldBack.put(flight, goOn);
-}
+    /** Keeps an attempt here, and runs the task once there is room. */
+    void holdBack(InFlight flight, Runnable goOn) {
+        heldBack.put(flight, goOn);
+    }
 
-/** Hears that an attempt has ended, and tells whether any is held back. */
-boolean forgetAndHoldsBack(InFlight flight) {
-letThrough -= flight.isLetThrough ? 1 : 0;
-if (!heldBack.isEmpty()) {
-heldBack.remove(flight);
-}
-return !heldBack.isEmpty();
-}
+    /** Hears that an attempt has ended, and tells whether any is held back. */
+    boolean forgetAndHoldsBack(InFlight flight) {
+        letThrough -= flight.isLetThrough ? 1 : 0;
+        if (!heldBack.isEmpty()) {
+            heldBack.remove(flight);
+        }
+        return !heldBack.isEmpty();
+    }
 
-void fillRoom() {
-while (hasRoom() && !heldBack.isEmpty()) {
-Iterator<Runnable> oldest = heldBack.values().iterator();
-Runnable goOn = oldest.next();
-oldest.remove();
-goOn.run();
-}
-}
+    void fillRoom() {
+        while (hasRoom() && !heldBack.isEmpty()) {
+            Iterator<Runnable> oldest = heldBack.values().iterator();
+            Runnable goOn = oldest.next();
+            oldest.remove();
+            goOn.run();
+        }
+    }
 
-private int servedIn(int ticks) { return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(ticks)));
-}
+    private int servedIn(int ticks) {
+        return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(ticks)));
+    }
 
-private int inHand() {
-return awaited + heldBack.size();
-}
+    private int inHand() {
+        return awaited + heldBack.size();
+    }
 
     /** Tells whether the group has voted on anything that it was first asked after the time. */
     boolean hasAnsweredSince(long micros) {

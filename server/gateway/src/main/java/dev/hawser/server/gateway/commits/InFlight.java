@@ -67,8 +67,8 @@ final class InFlight {
 
     boolean rechecking;
 
-/** Whether it takes room in its groups' windows. */
-boolean isLetThrough;
+    /** Whether it takes room in its groups' windows. */
+    boolean isLetThrough;
 
     InFlight(AttemptId id, EncodedParts parts, Committer from, List<Integer> groups, Runnable afterVerdict) {
         this.id = id;

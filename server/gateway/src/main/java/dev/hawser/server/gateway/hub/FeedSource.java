@@ -1,9 +1,9 @@
 package dev.hawser.server.gateway.hub;
-import java.util.Comparator;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.server.peers.ToGroup;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,12 @@ final class FeedSource {
     private static final int LONGEST_SHUN_TICKS = 160;
 
     /** A follower counts as slow from about one late round in twenty, among the last fifty. */
-private static final double SLOW_LATE_ROUNDS = 2.5;
+    private static final double SLOW_LATE_ROUNDS = 2.5;
 
-private static final int REMEMBERED_ROUNDS = 50;
-private static final int SLOW_TICKS = 300;
+    private static final int REMEMBERED_ROUNDS = 50;
+    private static final int SLOW_TICKS = 300;
 
-private record Shun(int ticks, long untilMicros) {}
+    private record Shun(int ticks, long untilMicros) {}
 
     /** The ways from this hub to one group's replicas. */
     interface Replicas {
@@ -55,8 +55,8 @@ private record Shun(int ticks, long untilMicros) {}
     private final Runnable rewind;
     private final Map<Integer, Shun> shuns = new HashMap<>();
     private final Map<Integer, Long> slowUntilMicros = new HashMap<>();
-private double lateRounds;
-private int source = LEADER;
+    private double lateRounds;
+    private int source = LEADER;
     private Timer watch = Timer.NONE;
     private Timer trial = Timer.NONE;
     private long fedAtMicros;
@@ -89,24 +89,24 @@ private int source = LEADER;
             trial.cancel();
             dueTime = progress.latestTime();
             long restMicros = patienceMicros() / 2 + loop.nowMicros() - askedAtMicros;
-lateRounds -= lateRounds / REMEMBERED_ROUNDS;
-unlessFedWithin(patienceMicros() / 2, () -> {
-if (++lateRounds > SLOW_LATE_ROUNDS) {
-slowUntilMicros.put(source, loop.nowMicros() + SLOW_TICKS * tickMicros);
-}
-unlessFedWithin(restMicros, this::leave);
-});
-}
-}
+            lateRounds -= lateRounds / REMEMBERED_ROUNDS;
+            unlessFedWithin(patienceMicros() / 2, () -> {
+                if (++lateRounds > SLOW_LATE_ROUNDS) {
+                    slowUntilMicros.put(source, loop.nowMicros() + SLOW_TICKS * tickMicros);
+                }
+                unlessFedWithin(restMicros, this::leave);
+            });
+        }
+    }
 
-private void unlessFedWithin(long micros, Runnable action) {
-trial = loop.schedule(micros, () -> {
-trial = Timer.NONE;
-if (progress.closed().last() < dueTime) {
-action.run();
-}
-});
-}
+    private void unlessFedWithin(long micros, Runnable action) {
+        trial = loop.schedule(micros, () -> {
+            trial = Timer.NONE;
+            if (progress.closed().last() < dueTime) {
+                action.run();
+            }
+        });
+    }
 
     void tick() {
         askedAtMicros = loop.nowMicros();
@@ -125,7 +125,8 @@ action.run();
         return replicas.followers().stream()
                 .filter(follower ->
                         !shuns.containsKey(follower) || shuns.get(follower).untilMicros() <= loop.nowMicros())
-                .min(Comparator.comparing(follower -> slowUntilMicros.getOrDefault(follower, Long.MIN_VALUE) > loop.nowMicros()))
+                .min(Comparator.comparing(
+                        follower -> slowUntilMicros.getOrDefault(follower, Long.MIN_VALUE) > loop.nowMicros()))
                 .orElse(LEADER);
     }
 
@@ -157,7 +158,7 @@ action.run();
                     source, new ToGroup.FedBy(next, progress.fed().index()));
         }
         source = next;
-lateRounds = 0;
+        lateRounds = 0;
     }
 
     private void watchForSilence() {

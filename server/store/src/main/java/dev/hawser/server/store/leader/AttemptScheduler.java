@@ -101,23 +101,24 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     @Override
-public void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale) {
-take(lane, message, isLikelyStale, null);
-}
+    public void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale) {
+        take(lane, message, isLikelyStale, null);
+    }
 
-void onValidate(Mailbox lane, ToGroup.Validate message) {
-take(lane, message, false, null);
-}
+    void onValidate(Mailbox lane, ToGroup.Validate message) {
+        take(lane, message, false, null);
+    }
 
-/** The task runs once the lane has been told that the attempt has lost to a rival. */
-void onValidate(Mailbox lane, ToGroup.Validate message, Runnable onLoss) {
-take(lane, message, true, onLoss);
-}
+    /** The task runs once the lane has been told that the attempt has lost to a rival. */
+    void onValidate(Mailbox lane, ToGroup.Validate message, Runnable onLoss) {
+        take(lane, message, true, onLoss);
+    }
 
-private void take(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale, @Nullable Runnable onLoss) {
-var request = new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
-request.isLikelyStale = isLikelyStale;
-request.onLoss = onLoss;
+    private void take(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale, @Nullable Runnable onLoss) {
+        var request =
+                new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
+        request.isLikelyStale = isLikelyStale;
+        request.onLoss = onLoss;
         Request known = unanswered.get(request.id);
         if (known != null) {
             known.addLane(lane);
@@ -426,9 +427,9 @@ request.onLoss = onLoss;
         boolean givesWayToTurn;
 
         /** Whether it is worth looking for a stale read, whose no needs no batch. */
-boolean isLikelyStale;
+        boolean isLikelyStale;
 
-/** Whether it writes a hot key. */
+        /** Whether it writes a hot key. */
         boolean isHot;
 
         /** The other groups' votes, if this one votes last. */

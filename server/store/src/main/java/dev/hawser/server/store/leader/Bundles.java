@@ -40,7 +40,7 @@ final class Bundles {
         boolean admits(PlainAttempts attempts, int attempt);
 
         /** Takes an attempt that needs a closer look. One that is plain and yet did not pass has most likely read something stale. */
-void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale);
+        void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale);
 
         /** Hears of commits that have been applied, as {@code ToLane.Commits} has them. */
         void onCommitted(Mailbox lane, Slice commits);

@@ -1,7 +1,6 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
@@ -31,7 +30,6 @@ final class VoteRoutes {
     private final Replica replica;
     private final Map<Integer, Route> byGateway = new LinkedHashMap<>();
     private final Map<Mailbox, ByteWriter> gathered = new LinkedHashMap<>();
-    
 
     private static final class Route {
         final int follower;
@@ -58,8 +56,6 @@ final class VoteRoutes {
         this.state = state;
     }
 
-    
-
     void send(Mailbox lane, ToLane voted) {
         if (byGateway.isEmpty() || !byGateway.containsKey(lane.server())) {
             feeds.onAwaitedAt(lane.server());
@@ -71,8 +67,6 @@ final class VoteRoutes {
         }
         voted.write(gathered.computeIfAbsent(lane, unused -> new ByteWriter(USUAL_BYTES)));
     }
-
-    
 
     /** Sends the followers the votes that have been gathered. */
     private void flush() {
@@ -103,9 +97,11 @@ final class VoteRoutes {
         long sinceMicros = context.nowMicros() - context.paths().silence().microsOf(LAPSE_TICKS);
         new LinkedHashMap<>(byGateway).forEach((gateway, route) -> {
             if (route.heardAtMicros < sinceMicros) {
-                drop(gateway); } });
-replica.announceCommits(!byGateway.isEmpty());
-}
+                drop(gateway);
+            }
+        });
+        replica.announceCommits(!byGateway.isEmpty());
+    }
 
     /** The follower may be dead, so the votes that it may still hold are sent again. */
     private void drop(int gateway) {

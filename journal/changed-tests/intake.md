@@ -1,0 +1,10 @@
+# Tests changed for bundles and overload
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `Wiretap`, `Sieve`, `ScriptedLeader` | They show a bundle as its attempts, and its answer as their votes | No assertion changed. `Sieve` passes them on one by one, so its stories do not reach the leader's quick path |
+| `CommitsTest.aGreedySessionGetsHalfTheLane...` | It demanded that 1,500 attempts are sent at once. Now 256 are | It also demands that all 1,500 commit, and still that 2,500 are refused and a newcomer's is sent |
+| `CommitsTest.anOverloadedGroupIsKeptBusyAndItsQueueShort`, `LimitsTest.aSlowSpell...` | They throw other messages away before the vote and not after it, as a vote now lets the next attempt go | The first's limit of 600 now counts those that wait in the lane too |
+| `LimitsTest.inventedOriginsRunOut...` | The known origin's attempt, which waits behind 10,000, must not be refused, where it had to be sent | The newcomer's must still be sent |
+| `WaitForecastTest.aCallerThatIsBetweenTwoCallsDuring...` | Brief pauses are gone, so it tells the same story in a full pause | It demands that nothing is refused after the pause |
+| `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` | It is no longer expected to fail | |
