@@ -20,7 +20,6 @@ public final class Committer {
         this.account = account;
     }
 
-    public
     /** Asks the process to send less, unless it was asked within the pause. */
     void askToHoldBack(long nowMicros, long pauseMicros) {
         if (nowMicros >= mayAskAtMicros) {
@@ -29,7 +28,7 @@ public final class Committer {
         }
     }
 
-    Caller caller() {
+    public Caller caller() {
         return caller;
     }
 
