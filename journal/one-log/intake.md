@@ -55,6 +55,13 @@ A backlog at the leader is now free, but it still makes snapshots old. So a lane
 After a failover on the 46 machines a starved store led for ten seconds, and attempts waited in the lanes for up to 7 s. By reading, a client takes any delay that lasts 7.5 s for a longer way, and then allows twice as much, so the backlog stays.
 A lane now asks a process to hold back when its attempt has waited 0.7 s, and a process that is asked does not draw that conclusion.
 
+**The goal, 95% of capacity at twice the offer and normal 2 s after, is not shown.** These are all the runs of `peak --fault overload`, whose callers do not repeat refusals.
+
+| | Capacity, a second | Goodput | Normal after |
+|---|---|---|---|
+| 32 cores, `--gateways 3 --scale 0.06 --rate 6 --writers 8`, before lanes asked to hold back | 41,000 | 77% | **Not within 21 s.** Half of the calls went on being refused, many for stale views. The cause was not found |
+| Four cores of a busy machine, `--scale 0.02 --rate 4`, with that | 8,700 | 84% | 1.1 s |
+
 ## What limits `moves` now
 
 - **One client:** its loop and its lane, at about 6 µs a commit each, and the cycle of 7 to 8 ms for 1,024 calls. Both profiles are flat. 200,000 a second need all three a third shorter.
