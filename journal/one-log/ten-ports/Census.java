@@ -25,17 +25,16 @@ public class Census {
                 GatewaySettings.DEFAULT.withSteady(Long.MAX_VALUE), ReplicationSettings.defaults().withSizes(1 << 20, 256 << 10));
         var cluster = new SimulatedCluster(shape, new Dice(1), timeline);
         var random = new Random(1);
-        // Real servers do not tick in step.
-        cluster.servers().forEach(server -> server.process().pause(random.nextInt(1_000_000)));
+
         cluster.awaitReady();
         cluster.connect(IntStream.range(0, 32).mapToObj(i -> "first/" + i).toList()).hawser().close();
         if (rate >= 0) {
             cluster.connect(IntStream.range(0, shares).mapToObj(i -> "yard/" + i).toList()).hawser().close();
-            // Their creator's gateway would go on following them all.
+            // The gateway of their creator would go on following them all. And real servers do not start at one instant.
             cluster.gateways().forEach(gateway -> {
                 gateway.kill();
                 gateway.start();
-                gateway.process().pause(random.nextInt(1_000_000));
+                timeline.runFor(random.nextInt(10_000 / ports));
             });
             cluster.awaitReady();
         }
@@ -49,7 +48,7 @@ public class Census {
         timeline.runFor(1_000_000);
         if (rate > 0) {
             starts.forEach(Runnable::run);
-            timeline.runFor(600_000);
+            timeline.runFor(ports == 1 ? 2_000_000 : 600_000);
         }
         Map<String, Long> parcels = new HashMap<>(), byLink = new HashMap<>(), byMailbox = new HashMap<>();
         cluster.meshes().tap((from, to, parcel) -> {

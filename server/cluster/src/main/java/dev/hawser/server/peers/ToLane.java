@@ -183,8 +183,9 @@ public sealed interface ToLane extends Message {
      *
      * @param epoch changes when the store starts, and when it first shows its time to another that has started
      * @param countsIn the version of the set of stores in which it has forgotten nothing, or {@link #EVERY_VERSION}
+     * @param gapMicros how far apart it would like each lane's rounds to be
      */
-    record TimeKept(long round, long time, int epoch, int countsIn) implements ToLane {
+    record TimeKept(long round, long time, int epoch, int countsIn, int gapMicros) implements ToLane {
         public static final int EVERY_VERSION = 0;
 
         @Override
@@ -193,11 +194,11 @@ public sealed interface ToLane extends Message {
         }
 
         void writeFields(ByteWriter out) {
-            out.writeVarint(round).writeVarint(time).writeVarint(epoch).writeVarint(countsIn);
+            out.writeVarint(round).writeVarint(time).writeVarint(epoch).writeVarint(countsIn).writeVarint(gapMicros);
         }
 
         static TimeKept readFields(ByteReader in) {
-            return new TimeKept(in.readVarint(), in.readVarint(), in.readInt(), in.readInt());
+            return new TimeKept(in.readVarint(), in.readVarint(), in.readInt(), in.readInt(), in.readInt());
         }
     }
 

@@ -59,6 +59,7 @@ final class Scene implements Mesh {
     final List<Integer> silentStores = new ArrayList<>();
     final Map<Integer, Integer> storeEpochs = new HashMap<>();
     int storesCountIn = ToLane.TimeKept.EVERY_VERSION;
+    int storesGapMicros;
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -204,7 +205,7 @@ final class Scene implements Mesh {
         if (!silentStores.contains(store)) {
             var parcel = new ByteWriter().writeLong(0);
             long time = storeTimes.merge(store, ask.time(), Math::max);
-            new ToLane.TimeKept(ask.round(), time, storeEpochs.getOrDefault(store, 1), storesCountIn).write(parcel);
+            new ToLane.TimeKept(ask.round(), time, storeEpochs.getOrDefault(store, 1), storesCountIn, storesGapMicros).write(parcel);
             loop.execute(() ->
                     Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }

@@ -49,6 +49,23 @@ class TimeRoundsTest {
     }
 
     @Test
+    void attemptsWaitForTheGapThatTheStoresAskFor() {
+        scene.storesGapMicros = 10_000;
+        scene.submit(process, scene.yard);
+        scene.runMillis(2);
+        assertThat(scene.first.take(ToGroup.Validate.class)).hasSize(1);
+
+        scene.submit(process, scene.yard);
+        scene.runMillis(3);
+        scene.submit(process, scene.yard);
+        scene.runMillis(3);
+        assertThat(scene.first.take(ToGroup.Validate.class)).isEmpty();
+
+        scene.runMillis(4);
+        assertThat(scene.first.take(ToGroup.Validate.class)).hasSize(2);
+    }
+
+    @Test
     void soIsOneThatIsResolved() {
         TxId id = scene.newId(0);
         long time = scene.clock.now();
