@@ -13,7 +13,7 @@ Reports: two trials on real processes. Harm: broken promise. State: partly fixed
 1. A recovery forgets no commit across groups while it replays a log. So it names the torn ones back to the partner's last checkpoint.
 2. It closes every share that has been written since the earliest time from which a group may lack commits, unless the share never moved and its group never had a partner. This needs no outcomes, so it covers forgotten commits and moved shares. On a busy cluster it closes nearly all shares. Closing only those of the named commits would be kinder, and wrong whenever one is not named.
 
-**What is left to try.** Commits from before the partner's checkpoint could be named from the history on disk.
+**What is left to try.** Commits from before the partner's checkpoint could be named from the history on disk. So this is no limit of every design, though any must stop at the end of what it retains. A cluster that has only ever had one data group tears nothing, since each commit is one record of one log.
 
 **Test.** `RecoverTest.aTornCommitThatItsPartnerHasForgottenIsNamedAndBothItsSharesAreClosed`. The simulation's `LossCheck` demands that no part of any torn commit is served. It allows an unnamed one only if the report says that some are forgotten, which it now does only for a checkpoint that rests on a lost word, or a group that went on after its loss.
 

@@ -16,7 +16,7 @@ A fence that comes first in group 1's log thus binds the new groups, and one tha
 
 **What cannot be fixed.** While a data group is down, an id that no other group has committed stays unknown. An id does not say which shares its work uses. The group may be merely cut off, with a gateway and the id's maker, who must then be able to commit there.
 No message passes, so the resolver's side is the same whether or not that happens, and either final answer is wrong in one of the two runs.
-A new cluster puts the directory and group 1 on the same stores, so losing those is this case until the replicas have moved apart.
+A new cluster puts the directory and group 1 on the same stores, so losing those is this case until the replicas have moved apart. This part is among the [known limits](../../docs/design.md#known-limits).
 
 **What is left to try.** The directory is still needed in a cluster that has never had a share, and in two more cases in which the gateway cannot rule out an unknown group.
 One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number, or which has grown since a force of the directory, and may have given a group's number out twice.
@@ -29,7 +29,7 @@ The directory could tell group 1 the true number afresh. It would first have to 
 `ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
 On six real stores, two of the directory's three were killed. Ten unused ids resolved, ten were adopted, twenty races of maker and adopter each had one commit, and the first twenty stayed shut in a group that was added later.
 
-**For users.** For an id that has not committed in a group that is up, `resolve` says unknown while a data group is down, and also while the directory is if an order to add groups has not been completed or if an earlier release had forced group 1.
+**For users.** While the directory is down, `resolve` of an id that has not committed says unknown if adding a group was begun and not completed, or if an earlier release had forced group 1.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
 

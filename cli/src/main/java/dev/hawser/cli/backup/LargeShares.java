@@ -3,22 +3,27 @@ package dev.hawser.cli.backup;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.ClusterStatus.ServerStatus;
+import dev.hawser.server.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Plans where the few really large shares of a backup go, by the bytes that each server will then hold. */
+/** Plans where the few really large shares of a backup go, and if need be runs of small ones, by the bytes that each server will then hold. */
 final class LargeShares {
     /** A share is large if it has this many bytes, and a hundredth of the backup's. So there are at most a hundred. */
-    private static final long LEAST_BYTES = 1 << 20;
+    static final long LEAST_BYTES = 1 << 20;
 
     private static final int MOST_SHARES = 100;
 
     /** Nothing is moved unless that leaves the fullest server with less than this part of what it would have had. */
     private static final double WORTHWHILE = 0.98;
+
+    /** Small shares may be many thousands, so they are moved only for a greater gain, unless a heap would be nearly full. */
+    private static final double WORTHWHILE_FOR_SMALL = 0.9;
 
     /** How often a server counts an object, as docs/operations.md says under "A full heap". */
     private static final double COPIES = 1.5;
@@ -57,7 +62,7 @@ final class LargeShares {
         return copies / (server.up() ? server.heapBytes() : leastHeap);
     }
 
-    static boolean isLarge(long bytes, long bytesOfAll) {
+    private static boolean isLarge(long bytes, long bytesOfAll) {
         return bytes >= Math.max(LEAST_BYTES, bytesOfAll / MOST_SHARES);
     }
 
@@ -70,29 +75,63 @@ final class LargeShares {
     }
 
     private List<Placed> movesOf(List<Placed> shares) {
-        long bytesOfAll = shares.stream().mapToLong(Placed::bytes).sum();
-        List<Placed> large = shares.stream()
+        long bytesOfAll = bytesOf(shares);
+        List<List<Placed>> units = shares.stream()
                 .filter(share -> isLarge(share.bytes, bytesOfAll))
-                .sorted(Comparator.comparingLong(Placed::bytes).reversed())
+                .map(List::of)
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Placed> small = shares.stream()
+                .filter(share -> !isLarge(share.bytes, bytesOfAll))
                 .toList();
-        if (large.isEmpty() || groups.isEmpty()) {
-            return List.of();
+        List<Placed> planned = plan(units, small);
+        if (bytesOf(small) >= LEAST_BYTES) {
+            units.addAll(runsOf(small, bytesOfAll));
+            List<Placed> finer = plan(units, List.of());
+            boolean isTight = 100 * fullest(planned) >= Heap.WARN_PERCENT;
+            planned =
+                    fullest(finer) < (isTight ? WORTHWHILE : WORTHWHILE_FOR_SMALL) * fullest(planned) ? finer : planned;
         }
-        List<Placed> planned = new ArrayList<>(shares);
-        planned.removeIf(share -> isLarge(share.bytes, bytesOfAll));
-        int[] plan =
-                Packing.plan(large.stream().mapToLong(Placed::bytes).toArray(), fullnessPerByte, fullness(planned));
+        Set<Placed> inPlace = Set.copyOf(shares);
+        return fullest(planned) < WORTHWHILE * fullest(shares)
+                ? planned.stream().filter(share -> !inPlace.contains(share)).toList()
+                : List.of();
+    }
 
-        List<Placed> moves = new ArrayList<>();
-        for (int i = 0; i < plan.length; i++) {
-            Placed share = large.get(i);
-            var placed = new Placed(share.name, share.bytes, groups.get(plan[i]));
-            planned.add(placed);
-            if (placed.group != share.group) {
-                moves.add(placed);
+    /** Joins neighbours until they are large together. */
+    private static List<List<Placed>> runsOf(List<Placed> small, long bytesOfAll) {
+        List<List<Placed>> runs = new ArrayList<>();
+        long bytes = 0;
+        for (int from = 0, to = 1; to <= small.size(); to++) {
+            bytes += small.get(to - 1).bytes;
+            if (isLarge(bytes, bytesOfAll) || to == small.size()) {
+                runs.add(small.subList(from, to));
+                from = to;
+                bytes = 0;
             }
         }
-        return fullest(planned) < WORTHWHILE * fullest(shares) ? moves : List.of();
+        return runs;
+    }
+
+    /** Returns all the shares, with those of each unit in the group that is best for it. */
+    private List<Placed> plan(List<List<Placed>> units, List<Placed> staying) {
+        List<Placed> planned = new ArrayList<>(staying);
+        if (units.isEmpty()) {
+            return planned;
+        }
+        List<List<Placed>> bySize = units.stream()
+                .sorted(Comparator.comparingLong(LargeShares::bytesOf).reversed())
+                .toList();
+        int[] plan = Packing.plan(
+                bySize.stream().mapToLong(LargeShares::bytesOf).toArray(), fullnessPerByte, fullness(staying));
+        for (int i = 0; i < plan.length; i++) {
+            int group = groups.get(plan[i]);
+            bySize.get(i).forEach(share -> planned.add(new Placed(share.name, share.bytes, group)));
+        }
+        return planned;
+    }
+
+    private static long bytesOf(List<Placed> shares) {
+        return shares.stream().mapToLong(Placed::bytes).sum();
     }
 
     private double[] fullness(List<Placed> shares) {

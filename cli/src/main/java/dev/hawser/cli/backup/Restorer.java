@@ -166,13 +166,13 @@ public final class Restorer {
 
     /** Equal numbers do not even out a few very large shares, and groups have servers in common. So those are moved while they are empty. */
     private void placeLargeShares(List<String> names, long[] sizes, List<IndexDefinition> indexes) {
-        long bytesOfAll = Arrays.stream(sizes).sum();
-        if (Arrays.stream(sizes).noneMatch(bytes -> LargeShares.isLarge(bytes, bytesOfAll))) {
+        if (Arrays.stream(sizes).sum() < LargeShares.LEAST_BYTES) {
             return;
         }
         ClusterStatus cluster = statusAfterMoves(give("confirm-restore", order));
         boolean fillingHasBegun = cluster.groups().stream().anyMatch(group -> group.objects() > 0);
-        if (fillingHasBegun || !cluster.movingShares().isEmpty()) {
+        boolean hasSoleDataGroup = cluster.groups().size() <= 2;
+        if (hasSoleDataGroup || fillingHasBegun || !cluster.movingShares().isEmpty()) {
             return;
         }
         Map<String, Integer> groups = new HashMap<>();

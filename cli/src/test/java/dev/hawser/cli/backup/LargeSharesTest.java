@@ -23,7 +23,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeSharesTest {
     @Test
@@ -86,7 +85,6 @@ class LargeSharesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-restore-lumps-the-large-shares.md", withExceptions = AssertionError.class)
     void manySmallSharesAreSpreadByTheHeapsOfUnequalStores() {
         ClusterStatus cluster = storesWithOwnGroups(1, 3);
         List<Placed> dealtInTurn = IntStream.range(0, 200)

@@ -194,7 +194,11 @@ public sealed interface ToLane extends Message {
         }
 
         void writeFields(ByteWriter out) {
-            out.writeVarint(round).writeVarint(time).writeVarint(epoch).writeVarint(countsIn).writeVarint(gapMicros);
+            out.writeVarint(round)
+                    .writeVarint(time)
+                    .writeVarint(epoch)
+                    .writeVarint(countsIn)
+                    .writeVarint(gapMicros);
         }
 
         static TimeKept readFields(ByteReader in) {

@@ -205,7 +205,8 @@ final class Scene implements Mesh {
         if (!silentStores.contains(store)) {
             var parcel = new ByteWriter().writeLong(0);
             long time = storeTimes.merge(store, ask.time(), Math::max);
-            new ToLane.TimeKept(ask.round(), time, storeEpochs.getOrDefault(store, 1), storesCountIn, storesGapMicros).write(parcel);
+            new ToLane.TimeKept(ask.round(), time, storeEpochs.getOrDefault(store, 1), storesCountIn, storesGapMicros)
+                    .write(parcel);
             loop.execute(() ->
                     Objects.requireNonNull(receivers.get(Mailbox.Kind.LANE)).receive(store, parcel.toArray()));
         }

@@ -118,12 +118,29 @@ class IdsBesideALostGroupTest {
         assertThat(run(other)).isInstanceOf(Outcome.Refused.class);
     }
 
+    /** For all that the gateway knows, the group is only cut off, and the minter has committed there. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/adoption-needs-every-group.md", withExceptions = AssertionError.class)
-    void anotherProcessCommitsUnderTheId() {
-        lose(3);
+    void anotherProcessIsRefusedWhileADataGroupIsDownAndWritesNothing() {
+        Runnable mend = lose(3);
+
+        assertThat(run(other)).isInstanceOf(Outcome.Refused.class);
+
+        mend.run();
+        story.passMillis(3_000);
+        assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+        assertThat(other.share(HEALTHY).counter("n").get(other.hawser().snapshot()))
+                .isZero();
+    }
+
+    @Test
+    void withOneDataGroupIdsNeedNoOtherGroup() {
+        awaitEnd(other.hawser().adminAsync("merge", "{}"));
+        new Operator(story, other).awaitStatus(status -> status.groups().size() == 2 && status.settled());
+        lose(Directory.GROUP);
 
         assertThat(run(other)).isInstanceOf(Outcome.Committed.class);
+        assertThat(awaitEnd(other.hawser().resolveAsync(minter.hawser().newTransactionId())))
+                .isInstanceOf(Resolution.NothingWritten.class);
     }
 
     @Test

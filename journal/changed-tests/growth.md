@@ -1,0 +1,6 @@
+# Tests that changed with splits and the limits of several groups
+
+| Test | Change |
+|---|---|
+| `IdsBesideALostGroupTest.anotherProcessCommitsUnderTheId` | It was expected to fail, and demanded what [no design can give](../bugs/adoption-needs-every-group.md). `anotherProcessIsRefusedWhileADataGroupIsDownAndWritesNothing` demands the refusal, and `withOneDataGroupIdsNeedNoOtherGroup` the commit where it is possible |
+| `LargeSharesTest.manySmallSharesAreSpreadByTheHeapsOfUnequalStores` | It is no longer expected to fail. Its body is the same |
