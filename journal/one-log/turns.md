@@ -40,6 +40,9 @@ Each row is one run of 12 or 15 s after 30 s of warm-up. On 46 machines, changes
 
 Changes 1, 2, 6 and 7 were not timed by themselves.
 
+What they cost elsewhere is known only from four cores of an overloaded machine, with old and new in turn. `storm` made 166, 162 and 159 commits a second before, and 107, 163 and 210 after.
+`schedule` with 100 writers, which saturates the folds, made 3,507 and 4,339 without the yielding, and 3,673 and 3,724 with it.
+
 ## Where a handoff goes
 
 [stamps-and-variants.patch](turns/stamps-and-variants.patch) stamps each step, and switches the yielding on and off every half second. These are means in µs, from the first table's last run.
