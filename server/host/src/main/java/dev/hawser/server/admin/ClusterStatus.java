@@ -6,6 +6,7 @@ import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.placement.Placer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ public record ClusterStatus(
         List<SlowHolder> slowHolders,
         List<SlowSubscriber> slowest,
         HistoryStatus history) {
+
+    public ClusterStatus {
+        // The status of an older release has none.
+        splits = Objects.requireNonNullElse(splits, List.of());
+    }
 
     /** What is left of a merge: the shares that have yet to reach group 1, and the groups that have yet to be retired. */
     public record Merge(int shares, List<Integer> groups) {}
