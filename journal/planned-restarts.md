@@ -33,7 +33,13 @@ A store that a third server still hears does not count, nor does a group without
 
 ## Evidence
 
-`rejoining.pml` holds with one planned restart and one rolled-back disk (554,000 states), and fails with each of three planted faults. Two new kinds of storm stop a server after each fault, and keep its disk for a later rollback.
+`rejoining.pml` holds with up to two planned restarts and one rolled-back disk (up to 10 million states), and fails if a token serves twice or has two keepers.
+
+Its first version passed the smallest bounds, and lost a commit in two larger ones. In both traces a run acted as a rejoining replica, was rolled back to the stop, and then resumed. The model lacked three rules that the code has for replaced runs:
+a candidate ignores such a run, the run starts over when it finds its replacement in the log, and a unanimous election commits nothing until its witnesses hold the opening entry. So the token's safety rests on those too.
+With them the model holds even if the keeper ignores admissions. That check stays, as it keeps such a disk from trying to vote at all.
+
+Two new kinds of storm stop a server after each fault, and keep its disk for a later rollback.
 
 ## What is left
 

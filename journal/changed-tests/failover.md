@@ -9,3 +9,4 @@
 | `BackToNormalTest.aRestartedStoreThatIsTooSlowToCatchUpHoldsNoCallUp` | Replaced. It was an expected failure, which demanded full pace of a log that the store cannot follow. | `aRestartedStoreThatIsTooSlowToCatchUpIsWaitedForAndFailsNoCall` is weaker: it demands that the store catches up, and that no call fails. `FailoverTest.aReturningStoreThatIsShortOfProcessorTimeSlowsNobody` demands no stall beside the same store, with logs of the shipped length. |
 | `FailoverTest.eachServerRestartsOnPurpose` | The test was wrong: with three groups it could begin its look at normal times before the last lead had gone back, which takes 34 ms. | It first waits until the cluster has settled. Both limits are as before. |
 | Three stories of `BestLeaderTest` | They wait 22 to 30 s longer, as [the patience](../best-leader.md#on-real-machines) grew from 8 to 30 s. | Themselves. |
+| The Spin case `KEEPER_IGNORES_ADMISSIONS` | It now holds, where it had to fail, since the model has [gained the rules for replaced runs](../planned-restarts.md#evidence). | `PlannedRestartTest.aTokenLapsesWhenARunWithoutItIsAdmitted` demands that such a disk elects nobody. |

@@ -17,6 +17,7 @@
  *
  * PLANNED of the restarts leave a token with a keeper. An old disk may have the token, if it is the very disk that stopped. A replica that
  * resumes with it votes at once. Every entry that is made after its start is taken to admit a later run, and so to replace the one that stopped.
+ * That brings in the rules for replaced runs: a candidate ignores one, it starts over on finding out, and a unanimous election waits for its witnesses.
  *
  * The properties: no term has two leaders, and every later leader and every later commit has all committed entries.
  */
@@ -122,6 +123,7 @@ typedef Stop {
     byte log;
     byte madeThen;
     byte keepers;
+    byte replacedBy;    /* Once it has resumed: the entries that admit another run. */
     bool onDisk
 }
 Stop stops[SERVERS];
@@ -163,7 +165,7 @@ inline restart() {
     me.rejoining = true;
     me.madeAtStart = made;
 #if PLANNED
-    myStop.onDisk = false;
+    myStop.onDisk = false; myStop.replacedBy = 0;
     for (i : 0 .. SERVERS - 1) { stops[i].keepers = stops[i].keepers & ~ONLY(_pid) }
     i = 0;
 #endif
@@ -245,6 +247,15 @@ inline voteFor(candidate) {
 #define MAY_STAND true
 #endif
 
+#if PLANNED
+#define IS_REPLACED_IN(log) ((entries[log].path & myStop.replacedBy) != 0)
+#define WITNESSES (IS_UNANIMOUS && me.trusted != me.granted -> me.trusted : 0)
+#else
+#define IS_REPLACED_IN(log) false
+#define WITNESSES 0
+#endif
+#define IS_WITNESSED(holders) (((holders) & me.trusted) == me.trusted || IS_MAJORITY((holders) & me.trusted, MY_VOTERS))
+
 #ifdef KEEPER_IGNORES_ADMISSIONS
 #define IS_UNREPLACED_AT(keeper) true
 #else
@@ -296,7 +307,7 @@ end:
             if
             :: servers[other].role == CANDIDATE && HAS(entries[servers[other].log].voters, _pid) &&
                     (servers[other].term > me.term || (servers[other].term == me.term && !me.voted)) &&
-                    POSITION(servers[other].log) >= POSITION(me.log) && MAY_BACK(servers[other].log) ->
+                    POSITION(servers[other].log) >= POSITION(me.log) && MAY_BACK(servers[other].log) && !IS_REPLACED_IN(servers[other].log) ->
                 follow(servers[other].term);
                 voteFor(servers[other])
             :: else
@@ -312,7 +323,7 @@ end:
         termsLed = termsLed | ONLY(me.term);
         me.role = LEADER;
         me.sameRun = (IS_UNANIMOUS -> me.sameRun & MY_VOTERS : 0);
-        me.granted = 0; me.trusted = 0
+        me.trusted = WITNESSES; me.granted = 0
     }
     :: d_step { me.role == LEADER && made < ENTRIES -> makeEntry(MY_VOTERS) }
     :: atomic { /* Add or remove one voter. A leader that has to go hands over first. */
@@ -340,6 +351,10 @@ end:
                 entries[entries[me.log].change].takers = entries[entries[me.log].change].takers | ONLY(_pid);
 #endif
                 printf("%d takes entry %d in term %d\n", _pid, e, me.term);
+                if
+                :: IS_REPLACED_IN(me.log) -> restart()
+                :: else
+                fi;
                 if
                 :: me.rejoining && e < entries[sent].commitThen ->
                     holders = entries[e].term * 8 + INDEX(entries[sent].commitThen);
@@ -373,14 +388,14 @@ end:
                 holders = holders | (me.acked[i] >= e && me.commit >= me.countsFrom[i] -> ONLY(i) : 0)
             }
             if
-            :: entries[e].term == me.term && MAY_COMMIT(holders) ->
+            :: entries[e].term == me.term && MAY_COMMIT(holders) && IS_WITNESSED(holders) ->
                 printf("%d commits entry %d\n", _pid, e);
                 assert(HOLDS(e, chosen) || HOLDS(chosen, e));
                 if
                 :: !HOLDS(chosen, e) -> chosen = e; chosenInTerm = me.term
                 :: else
                 fi;
-                me.commit = e;
+                me.commit = e; me.trusted = 0;
                 for (i : 1 .. e) {
                     committedByMaker = committedByMaker | (entries[i].term == me.term -> ONLY(i) : 0)
                 }
@@ -439,6 +454,7 @@ end:
             if
             :: HAS(myStop.keepers, other) && IS_UNREPLACED_AT(other) ->
                 printf("%d resumes\n", _pid);
+                myStop.replacedBy = (255 << (myStop.madeThen + 1)) & (ONLY(made + 1) - 1);
 #ifndef TOKEN_SERVES_TWICE
                 myStop.keepers = myStop.keepers & ~ONLY(other);
 #endif
