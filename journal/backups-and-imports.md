@@ -44,8 +44,9 @@ The imports are of [two million containers](backups-and-imports/containers.py), 
 | One server and the command on four busy cores, with ZGC | 44 s | 41 s |
 | The same with the parallel collector | 26 s | 31 s |
 | And with columns examined in parallel, on a less busy machine | 20 s | 22 s, into one share |
+| The final build on those four cores, three runs | 16.7, 17.2, 16.0 s | 18.3, 17.4, 19.4 s |
 
-On those four cores an export took 12 s. A backup of four million objects, half of them in one share, wrote 523 MB in 21 s with a heap of 64 MB.
+The final build was not timed with three servers. On those four cores an export took 12 s. A backup of four million objects, half of them in one share, wrote 523 MB in 21 s with a heap of 64 MB.
 
 Under `moves` on the 32 cores, before the fsync was mended, a killed backup was 5.6 s behind at 50,000 commits a second, and 0.6 s at 86,000. A third run gave no figure.
 Afterwards, with one server on the four cores, it was 0.22, 0.06 and 0.22 s behind at about 35,000.
