@@ -1,6 +1,6 @@
 # Refusals go on after an outage or an overload has ended
 
-Reports: K34. Harm: broken promise. State: fixed.
+Reports: K34. Harm: broken promise. State: partly fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -36,4 +36,7 @@ A tester read the brief pauses in both clients, and ran the Java one on real pro
 A pause also comes at once when the growth halves or doubles by more than chance, as it mostly does when the overload ends. `WaitForecastTest.callersThatTryAgainAreRefusedNothingTwoSecondsAfterTheOverload` has callers that wait from 10 ms to 1 s,
 and `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` passes. A true overload of hot keys or of a gateway now gets 1.5 s of queue once in 6.5 s.
 
-**What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. Those that wait over a second between tries may need several. Nothing in their arrivals tells them from an overload, so the design lists that as a limit.
+**What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. Those that wait over a second between tries may need several. Nothing in their arrivals tells them from an overload.
+In `norAreCallersThatTryAgainALittleLater` each process has few calls, and it passes only with its own seed and six of eight others.
+
+**For users.** After an overload of hot keys, callers that repeat each refused call can still be refused for 6.5 s, and now and then for a multiple of that. The cluster works at full speed meanwhile.

@@ -61,6 +61,12 @@ A lane now asks a process to hold back when its attempt has waited 0.7 s, and a 
 |---|---|---|---|
 | 32 cores, `--gateways 3 --scale 0.06 --rate 6 --writers 8`, before lanes asked to hold back | 41,000 | 77% | **Not within 21 s.** Half of the calls went on being refused, many for stale views. The cause was not found |
 | Four cores of a busy machine, `--scale 0.02 --rate 4`, with that | 8,700 | 84% | 1.1 s |
+| The first again, with that† | 41,500 | 72% | **Not within 21 s.** The leader's thread was then 29% busy, and the generator was seconds late, so we suspect a driver |
+| `--scale 0.04 --rate 3`, and each store's thread shares a core with two busy loops† | 18,800 | 67% | 0.4 s |
+
+† The host withheld three to five cores.
+
+With seven such loops for ten seconds†, 25,000 commits a second fell to 3,500, and were normal within about 2 s of the loops' end. On the 46 machines, a second frozen leader stalled the port for 0.8 s and failed no ordinary call, and those were normal after 7 s. That run also had other changes to failover.
 
 ## What limits `moves` now
 
