@@ -20,6 +20,16 @@ Only the chosen ones were built, so the others have no numbers of their own.
 
 The weights are rough. A turn counts as ten commits, from one profile in which the queues took two fifths of the thread for about a fifteenth of the commits. That a crossing commit costs four more on each side is an estimate.
 
+## On real processes
+
+Four shared cores cannot saturate a leader, so these single runs of `peak`, at 500 to 1,000 commits a second, used a build whose threshold was 4%. **No split of a saturated leader has been run.**
+
+| Shares | Result |
+|---|---|
+| 13, and 28 | No boundary would relieve it. The services have 16 shares each |
+| 64, with heaps of 1.4 GB | No room, as we had counted the whole half as new data on stores that held it already. Now only 16 shares count there. It had also found a boundary in the loading, at 12 commits a second, so a tiny sample can mislead |
+| 64, with heaps of 2 GB | It split with 4.5% crossing, and began a second split 17 s later. No call failed, and the checker found nothing. The worst p99 was 1,028 ms, against 373 in the run before, and the longest stall 508 ms |
+
 ## What it costs, and what it leaves
 
 - A split halves one group. Four ports need three splits, each after a minute of overload, so a cluster that expects them should be founded with its groups.

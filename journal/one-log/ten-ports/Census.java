@@ -9,7 +9,7 @@ import java.util.*;
 import java.util.stream.*;
 
 /**
- * Counts the parcels between simulated servers. A port is 6 stores, 20 gateways and 400 shares of a ring.
+ * Counts the parcels between simulated servers. A port is 6 stores, 20 gateways and 400 shares of a ring. Ten get only 30 stores, as a cluster has at most 256 servers.
  *
  * <p>Arguments: ports, groups, commits a second for each port (-1 for no clients at all), and the milliseconds to count.
  */
@@ -21,7 +21,7 @@ public class Census {
         int ports = Integer.parseInt(args[0]), groups = Integer.parseInt(args[1]);
         int rate = Integer.parseInt(args[2]), millis = Integer.parseInt(args[3]), shares = 400 * ports;
         var timeline = new Timeline(null);
-        var shape = new Shape(3, 6 * ports, 20 * ports, 0, groups, 1, 700, 700, 1, 1 << 20, StoreSettings.DEFAULT,
+        var shape = new Shape(3, Math.min(6 * ports, 30), 20 * ports, 0, groups, 1, 700, 700, 1, 1 << 20, StoreSettings.DEFAULT,
                 GatewaySettings.DEFAULT.withSteady(Long.MAX_VALUE), ReplicationSettings.defaults().withSizes(1 << 20, 256 << 10));
         var cluster = new SimulatedCluster(shape, new Dice(1), timeline);
         var random = new Random(1);

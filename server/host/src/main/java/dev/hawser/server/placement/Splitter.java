@@ -15,6 +15,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.ShareUse;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
@@ -39,6 +40,9 @@ public final class Splitter {
 
     /** Data does not come and go as load does, and nothing can move once a heap is full. So such a look counts for this many. */
     private static final int FILLING_WEIGHT = 4;
+
+    /** A store of both groups holds twice only the shares that are moving, and as many that the source has yet to free. */
+    private static final int SHARES_HELD_TWICE = 16;
 
     /** What is known of a group since this server began to lead it. */
     private static final class Watch {
@@ -150,9 +154,10 @@ public final class Splitter {
                     "no boundary would relieve it: too much is in one share, or in shares that commit together or have a unique index");
             Boundary boundary = found.orElseThrow();
             GroupEntry target = target(directory);
-            long leavingBytes = boundary.leavers().stream()
-                    .mapToLong(id -> bytes.getOrDefault(id, 0L))
-                    .sum();
+            List<Long> leavingBytes = boundary.leavers().stream()
+                    .map(id -> bytes.getOrDefault(id, 0L))
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
             requireRoom(directory, need, target, leavingBytes);
             int groups = directory.layout().groupCount()
                     + (target.number() > directory.layout().highestGroup() ? 1 : 0);
@@ -192,7 +197,7 @@ public final class Splitter {
         return target;
     }
 
-    private void requireRoom(Directory directory, Need need, GroupEntry target, long leavingBytes) {
+    private void requireRoom(Directory directory, Need need, GroupEntry target, List<Long> leavingBytes) {
         Paths paths = control.paths();
         Layout layout = directory.layout();
         List<Integer> away = layout.activeStores().stream()
@@ -213,12 +218,25 @@ public final class Splitter {
                 "no share can move while a heap is full; raise 'memory', or delete data");
         var rooms = new Rooms(layout, paths);
         List<Integer> cramped = target.wanted().stream()
-                .filter(store -> need.filling.contains(store) || !rooms.takes(store, leavingBytes))
+                .filter(store -> need.filling.contains(store)
+                        || !rooms.takes(
+                                store,
+                                addedBytes(
+                                        leavingBytes,
+                                        layout.group(need.group).wanted().contains(store))))
                 .toList();
         Refusal.unless(
                 cramped.isEmpty(),
                 "servers %s have no room for the other half; add stores, or raise 'memory'",
                 cramped);
+    }
+
+    /** Takes the shares' sizes, the largest first. */
+    private static long addedBytes(List<Long> leavingBytes, boolean holdsSource) {
+        return leavingBytes.stream()
+                .limit(holdsSource ? SHARES_HELD_TWICE : leavingBytes.size())
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private void decline(Need need, String obstacle) {
