@@ -81,3 +81,9 @@ The leader's thread was 43% busy, which is 7 µs a commit. Ten of the fourteen c
 **After a restart of all stores,** on 48 cores, they listened after 4 s, had a leader after 7.7 s, and committed after 15 s. Ordinary calls were normal 3 s later, but the header's backlog lasted over 30 s: in a long queue a handoff took 9.9 ms at the median, and 10 is all that it may take.
 
 We had guessed that speed was all that one group lacked. Being fast enough on the best store says nothing of the store that an election picks.
+
+# The third visit
+
+## The question
+
+Elections now prefer the best follower, lanes hold a flood back, gateways leave a late feeder, and long queues keep their shortcuts. Each aims at hosts that withhold cores, which one machine does not have. Does the port meet its target for five minutes, and does it come through a frozen leader?
