@@ -38,6 +38,10 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [judging-guards](judging-guards.md) | Who can say whether a guard is true, if the servers know no types? |
 | [calls-that-destroy](calls-that-destroy.md) | Which plain calls destroyed data in silence, and what do they do now? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
+| [lookups](lookups.md) | How is data used without opening it, and indexed? |
+| [leases](leases.md) | How is a lease kept without commits? |
+| [http](http.md) | How is HTTP served without a third client? |
+| [everyday](everyday.md) | What do other products' users trip over? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |
 | [giving-raft-back](giving-raft-back.md) | Can a library run our consensus through its public interfaces, and which one? |
@@ -80,6 +84,12 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [one-log/transport](one-log/transport.md) | What do a message, a batch and a thread hop cost? |
 | [one-log/thin-gateways](one-log/thin-gateways.md) | Where does a gateway's time go? |
 | [one-log/merging](one-log/merging.md) | How do groups become one while they serve? |
+| [one-log/deciding](one-log/deciding.md) | How can a leader decide without the objects? |
+| [one-log/intake](one-log/intake.md) | What does an attempt's way to the leader cost, also in an overload? |
+| [one-log/turns](one-log/turns.md) | What do turns cost on one log? |
+| [one-log/computed-updates](one-log/computed-updates.md) | What may a leader compute? |
+| [one-log/splitting](one-log/splitting.md) | When and where does a group split? |
+| [one-log/ten-ports](one-log/ten-ports.md) | What would limit ten ports? |
 | [one-log/many-machines](one-log/many-machines.md) | Does one group carry the port on many machines? |
 | [twelve-groups](twelve-groups.md) | How fast were twelve groups there? |
 | [useless-turns](useless-turns.md) | Why were four clients slower than one? |
@@ -107,6 +117,12 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [operator-drill](operator-drill.md) | What happens when a stranger follows the operations guide under load? |
 | [new-user-trial](new-user-trial.md) | What happens when a stranger writes a service and a page from the documents alone? |
 | [containers](containers.md) | Who creates a cluster of containers, and why did a restarted one take 30 s? |
+| [best-leader](best-leader.md) | Which store should lead? |
+| [planned-restarts](planned-restarts.md) | How can a server restart beside a lost one? |
+| [rolling-upgrades](rolling-upgrades.md) | How does a cluster change its version while it serves? |
+| [revoking](revoking.md) | How are tokens and keys withdrawn? |
+| [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |
+| [history-through-recoveries](history-through-recoveries.md) | What becomes of the history in a recovery or a rollback? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
 | [a-quicker-build](a-quicker-build.md) | Why did the build take half an hour? |

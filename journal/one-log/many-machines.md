@@ -87,3 +87,15 @@ We had guessed that speed was all that one group lacked. Being fast enough on th
 ## The question
 
 Elections now prefer the best follower, lanes hold a flood back, gateways leave a late feeder, and long queues keep their shortcuts. Each aims at hosts that withhold cores, which one machine does not have. Does the port meet its target for five minutes, and does it come through a frozen leader?
+
+## No collapse, but the header still falls behind
+
+[The performance page](../../docs/performance.md) has the figures of `904c264c`. The earlier reports are in `first-visit` and `collapse.json`.
+
+A frozen leader no longer made the port collapse, and in both runs a replica left a bad host by itself. In the long run's fourth minute, most seconds had a p99 of 35 to 60 ms in every class. Three things spoilt the rest:
+
+- **A change of leader costs 7 s, even a planned one.** The ordinary p99 was over a second for five of them. So moving the lead to a better store can cost more than it gains.
+- **The header has too little slack.** At 7.7 ms a handoff, a backlog drains at 30 calls a second. While the leader's host withheld 15 to 27% of its time, it did not drain at all.
+- **A slow follower stalls the gateways that it feeds,** it seems. The stalls of 230 to 490 ms at seconds 71, 145 and 238 each came while a follower's host withheld over a fifth.
+
+We had suspected checkpoints, which each store writes every 24 s, and garbage collection. Most checkpoints left no mark, and no pause of a replica reached 30 ms. The leader was writing a checkpoint in each of those three stalls, though, so that is not ruled out.
