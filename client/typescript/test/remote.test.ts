@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { follow, NoSuchShareError, ShareDeletedError } from '../src/index.js';
+import { follow, MappingError, NoSuchShareError, ShareDeletedError } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -26,6 +26,22 @@ test('pages are read in both directions, with the own writes on top', async () =
   expect(seen).toEqual([[10, 12, 13], [19_998, 19_997], 19_998]);
   expect(await stranger.fetch((now) => [numbers.get(now, 11), numbers.get(now, 12)])).toEqual([undefined, 12]);
   expect(stranger.snapshot().shares).toEqual([]);
+});
+
+test('a read with the wrong type of key throws', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/types');
+  await owner.transact((tx) => {
+    share.map<number>('n', 'integer').put(tx, 7, 1);
+    share.set('tags').add(tx, 'cold');
+  });
+  const wrong = remote.map<number>('n');
+
+  await expect(stranger.fetch((now) => wrong.size(now))).rejects.toThrow(MappingError);
+  await expect(stranger.transact((tx) => wrong.put(tx, '7', wrong.get(tx, '7') ?? 0))).rejects.toThrow(/n\/7/);
+  await expect(stranger.fetch((now) => remote.set('tags', 'integer').has(now, 1))).rejects.toThrow(/tags\/cold/);
+  expect(await stranger.fetch((now) => [remote.map('n', 'integer').has(now, 8), remote.map('none').size(now)])).toEqual(
+    [false, 0],
+  );
 });
 
 test('a reference is followed into a share that is not open', async () => {

@@ -210,6 +210,7 @@ const toProcess: ToProcess[] = [
     through: 300,
     range: { from: 'a', to: 'b' },
     objects: Uint8Array.of(1, 1, 97, 0),
+    sample: 'c',
   },
   { kind: 'hits', request: 8, hits: [{ share: 'a', generation: 2, key: 'b', object: Uint8Array.of(0, 1, 2) }] },
   { kind: 'done', request: 9 },

@@ -108,6 +108,18 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(keys(fromJson=9, toJson=9), [])
         self.assertEqual(keys(collection="rows", kind="list"), list(range(500)))
 
+    def test_wrong_type_of_key(self) -> None:
+        self.write(self.at(key=7, value=1))
+        for answer in (
+            self.hawser.get("entry", **self.at(key="7")),
+            self.hawser.get("entries", **self.at(to="9")),
+            self.hawser.commit(self.at(key="7", value=2), only_if=[self.at(key="7", version=None)]),
+        ):
+            self.assertEqual(answer["status"], 400, answer)
+            self.assertIn("slots/7", answer["error"])
+        self.assertEqual(self.hawser.get("entry", **self.at(keyJson=8))["status"], 404)
+        self.assertEqual([entry["key"] for entry in self.hawser.entries(**self.at(limit=1))], [7])
+
     def test_conditions(self) -> None:
         def count(times: int) -> None:
             with closing(Gateway()) as hawser:

@@ -197,13 +197,16 @@ export abstract class SharedCollection extends Handle {
   #checked<Reader extends ShareReader>(reader: Reader): Reader {
     if (this.#isKeyTypeChecked) return reader;
     const others = withOtherKeys(this.#kind);
-    this.#isKeyTypeChecked = others.length === 0 || scan(reader.base.tree, this.range, 1).length > 0;
-    for (const other of this.#isKeyTypeChecked ? [] : others) {
-      const [found] = scan(reader.base.tree, withPrefix(prefixOf(this.name, other)), 1);
-      if (!found) continue;
-      const why = `'${this.name}' was opened with ${keyTypeOf(this.#kind)} keys, but holds ${keyTypeOf(other)} keys.`;
-      throw new MappingError(this.share, describeKey(found.key), why);
+    const firstOf = (kind: number) => scan(reader.base.tree, withPrefix(prefixOf(this.name, kind)), 1)[0]?.key;
+    const sample = reader.samples
+      ? reader.samples.get(this.prefix)
+      : others.length > 0 && (scan(reader.base.tree, this.range, 1)[0]?.key ?? others.map(firstOf).find(Boolean));
+    if (sample && !sample.startsWith(this.prefix)) {
+      const held = keyTypeOf(sample.charCodeAt(this.prefix.length - 1));
+      const why = `'${this.name}' was opened with ${keyTypeOf(this.#kind)} keys, but holds ${held} keys.`;
+      throw new MappingError(this.share, describeKey(sample), why);
     }
+    this.#isKeyTypeChecked = others.length === 0 || Boolean(sample);
     return reader;
   }
 }

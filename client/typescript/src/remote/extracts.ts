@@ -138,7 +138,7 @@ export class Extracts {
     fetched.place = answer;
     if (need.selection === NOTHING) return true;
     const holds = answer.since <= this.time && this.time <= answer.through;
-    if (holds) fetched.copy.add(answer.range, answer.objects);
+    if (holds) fetched.copy.add(answer.range, answer.objects, answer.sample);
     else fetched.setback = answer;
     return holds;
   }

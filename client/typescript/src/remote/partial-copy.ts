@@ -1,17 +1,22 @@
-import type { KeyRange } from '../kernel/keys.js';
+import type { Key, KeyRange } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import type { Selection } from '../kernel/selection.js';
 import type { Tree } from '../kernel/tree.js';
 import { applyChange, readChange } from '../kernel/writes.js';
+import { prefixOf, splitKey } from '../values/collection-keys.js';
 
 /** The ranges of a share that have been fetched, all as of one time. */
 export class PartialCopy {
   /** It lacks the objects of the other ranges, which does not mean that there are none. */
   tree: Tree;
+  /** By the prefix of a collection in which a read has found nothing, a key that shows which type of key it has. */
+  readonly samples = new Map<Key, Key>();
   /** In order, and joined where they touch. */
   #ranges: KeyRange[] = [];
 
-  add(range: KeyRange, objects: Uint8Array): void {
+  add(range: KeyRange, objects: Uint8Array, sample: Key): void {
+    const asked = sample && splitKey(range.from);
+    if (asked) this.samples.set(prefixOf(asked.name, asked.kind), sample);
     this.tree = new Reader(objects).all(readChange).reduce(applyChange, this.tree);
     const before = this.#ranges.filter(({ to }) => to < range.from);
     const after = this.#ranges.filter(({ from }) => from > range.to);

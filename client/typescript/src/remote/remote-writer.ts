@@ -21,6 +21,7 @@ export class RemoteWriter extends ShareWriter {
     private readonly suspects?: ReadonlySet<Key>,
   ) {
     super(new ShareCopy(fetched.place?.share ?? 0, share, fetched.copy.tree), otherForms);
+    this.samples = fetched.copy.samples;
   }
 
   override load(selection: Selection): void {

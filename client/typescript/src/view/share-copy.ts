@@ -34,6 +34,8 @@ export abstract class ShareReader extends Handle {
   abstract readonly base: ShareCopy;
   /** All objects. Whoever learns something from them must say so to `dependOn`. */
   abstract readonly tree: Tree;
+  /** Those of a `PartialCopy`, if the share is not open. */
+  declare samples?: ReadonlyMap<Key, Key>;
 
   /** Notes that the reader's result rests on these keys, and throws if one is in doubt. */
   abstract dependOn(span: Span): void;

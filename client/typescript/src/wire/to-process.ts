@@ -80,6 +80,7 @@ export type ToProcess =
       through: number;
       range: { from: Key; to: Key };
       objects: Uint8Array;
+      sample: Key;
     }
   | {
       kind: 'consumers';
@@ -234,6 +235,7 @@ function readMessage(input: Reader): ToProcess {
         through: input.varint(),
         range: { from: input.key(), to: input.key() },
         objects: input.bytes(),
+        sample: input.key(),
       };
     case 32:
       return { kind: 'done', request: input.varint() };

@@ -4,7 +4,6 @@ import dev.hawser.MappingException;
 import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KeyType;
@@ -27,7 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Java class that can serve as a key, and how it is stored. A key is taken apart into strings, longs and UUIDs, which
@@ -77,9 +78,9 @@ final class KeyClass<K> {
     }
 
     /** Many classes are stored as strings or as tuples. Reading one key shows whether a date or a record is the right one. */
-    void check(CollectionKey collection, ShareCopy copy) {
+    void check(CollectionKey collection, Supplier<@Nullable Key> sample) {
         if (stored() == KeyType.TUPLE || TemporalAccessor.class.isAssignableFrom(type)) {
-            Key first = copy.pages().firstIn(collection.range());
+            Key first = sample.get();
             if (first != null) {
                 in(collection, first);
             }

@@ -12,7 +12,6 @@ import dev.hawser.UpdateResult;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.Raw;
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A map, as one object for each entry. */
@@ -183,8 +183,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     }
 
     @Override
-    void checkKeys(ShareCopy copy) {
-        keyClass.check(keys, copy);
+    void checkKeys(Supplier<@Nullable Key> sample) {
+        keyClass.check(keys, sample);
     }
 
     private Key store(K key) {

@@ -4,12 +4,14 @@ import dev.hawser.ChangeSet;
 import dev.hawser.ReadContext;
 import dev.hawser.SharedSet;
 import dev.hawser.Transaction;
-import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKind;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A set, as one object without fields for each element. */
 public final class StoredSet<E> extends StoredCollection implements SharedSet<E> {
@@ -51,7 +53,7 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
     }
 
     @Override
-    void checkKeys(ShareCopy copy) {
-        elementClass.check(keys, copy);
+    void checkKeys(Supplier<@Nullable Key> sample) {
+        elementClass.check(keys, sample);
     }
 }

@@ -6,13 +6,20 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges of a share that have been fetched, all as of one time. For one thread at a time. */
 public final class PartialCopy {
     private final ReadSet fetched = new ReadSet();
     private ShareCopy copy;
+
+    /** By the prefix of the collection in which a read has found nothing. */
+    private final Map<Key, Key> samples = new HashMap<>();
 
     /** Gets more of a share for one run. */
     public interface Source {
@@ -37,6 +44,16 @@ public final class PartialCopy {
         copy = new ShareCopy(
                 copy.name(), copy.generation(), new Contents(copy.pages().with(extract.objects())), List.of());
         fetched.add(extract.range());
+        if (!extract.sample().equals(Key.EMPTY)) {
+            CollectionKey asked =
+                    Objects.requireNonNull(CollectionKey.owning(extract.range().from()));
+            samples.put(asked.prefix(), extract.sample());
+        }
+    }
+
+    /** Returns the {@link Extract#sample} that a read of the collection has brought, or null. */
+    public @Nullable Key sampleFor(CollectionKey collection) {
+        return samples.get(collection.prefix());
     }
 
     /** Returns the objects so far. It lacks those of the other ranges, which does not mean that there are none. */

@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -53,6 +54,10 @@ public final class ShareWriter implements ShareReader {
     private boolean hasGuessed;
 
     private record Remote(PartialCopy copy, PartialCopy.Source source) {}
+
+    private @Nullable KeyCheck keyCheck;
+
+    private record KeyCheck(CollectionKey collection, Consumer<Key> ofSample) {}
 
     /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
     private final @Nullable Found[] lately = new Found[4];
@@ -112,6 +117,25 @@ public final class ShareWriter implements ShareReader {
             }
         }
         fetch(remote, selection);
+        if (keyCheck != null && keyCheck.collection.range().overlaps(selection.range())) {
+            checkKeys(keyCheck.collection, keyCheck.ofSample);
+        }
+    }
+
+    public boolean isRemote() {
+        return remote != null;
+    }
+
+    /**
+     * Passes on a key that shows which type of key a collection of a remote share has. It does so at once if it knows one, and otherwise
+     * when the read that follows finds nothing.
+     */
+    public void checkKeys(CollectionKey collection, Consumer<Key> ofSample) {
+        keyCheck = new KeyCheck(collection, ofSample);
+        Key sample = remote == null ? null : remote.copy.sampleFor(collection);
+        if (sample != null) {
+            ofSample.accept(sample);
+        }
     }
 
     private void fetch(Remote from, Selection selection) {

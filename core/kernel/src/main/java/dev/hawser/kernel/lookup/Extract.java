@@ -3,14 +3,17 @@ package dev.hawser.kernel.lookup;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 
 /**
  * All the objects that a range of a share has at each time from {@code since} to {@code through}.
  *
  * @param objects an encoded put for each
+ * @param sample if there are no objects, a key that shows which type of key the range's map or set has now. Otherwise, or if there is
+ *     no such key, it is empty
  */
-public record Extract(long since, long through, KeyRange range, Slice objects) {
+public record Extract(long since, long through, KeyRange range, Slice objects, Key sample) {
     /** An extract ends with the object that takes it past this size, as its leader does nothing else while it cuts one. */
     public static final int FULL_BYTES = 128 << 10;
 
@@ -20,10 +23,10 @@ public record Extract(long since, long through, KeyRange range, Slice objects) {
 
     public void write(ByteWriter out) {
         range.write(out.writeVarint(since).writeVarint(through));
-        out.writeSlice(objects);
+        sample.write(out.writeSlice(objects));
     }
 
     public static Extract read(ByteReader in) {
-        return new Extract(in.readVarint(), in.readVarint(), KeyRange.read(in), in.readSlice());
+        return new Extract(in.readVarint(), in.readVarint(), KeyRange.read(in), in.readSlice(), Key.read(in));
     }
 }

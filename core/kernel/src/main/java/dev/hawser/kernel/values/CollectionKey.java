@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,19 @@ public final class CollectionKey {
     public KeyRange namesakes() {
         Key start = Key.wrap(Arrays.copyOf(prefix.bytes(), prefix.length() - 1));
         return new KeyRange(start, start.plus(new byte[] {' '}));
+    }
+
+    /** Returns a key of a map or set that differs from this one only in the type of its keys, or null if there is none. */
+    public @Nullable Key firstOfOtherType(Function<KeyRange, @Nullable Key> firstIn) {
+        byte[] other = prefix.bytes().clone();
+        for (CollectionKind otherKind : kind.withOtherKeys()) {
+            other[other.length - 1] = (byte) otherKind.code();
+            Key found = firstIn.apply(KeyRange.withPrefix(Key.wrap(other.clone())));
+            if (found != null) {
+                return found;
+            }
+        }
+        return null;
     }
 
     /** Returns the key under which an entry of a map, an element of a set, or the value of a list's element is stored. */

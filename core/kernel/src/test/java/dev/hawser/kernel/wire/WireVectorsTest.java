@@ -213,9 +213,16 @@ class WireVectorsTest {
         messages.put(
                 "fetched",
                 new ToProcess.Fetched(
-                        8, 7, 2, 3, new Extract(4, 300, new KeyRange(Key.of("a"), Key.of("b")), Slice.of(new byte[] {
-                            1, 1, 97, 0
-                        }))));
+                        8,
+                        7,
+                        2,
+                        3,
+                        new Extract(
+                                4,
+                                300,
+                                new KeyRange(Key.of("a"), Key.of("b")),
+                                Slice.of(new byte[] {1, 1, 97, 0}),
+                                Key.of("c"))));
         messages.put("hits", new ToProcess.Hits(8, List.of(new Hit("a", 2, Key.of("b"), Slice.of(new byte[] {0, 1, 2
         })))));
         messages.put("done", new ToProcess.Done(9));

@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Identity;
+import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
 import dev.hawser.Share;
@@ -12,6 +13,7 @@ import dev.hawser.Transaction;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -50,6 +52,49 @@ class RemoteShareTest {
 
         assertThat(seen).containsExactly(List.of(10, 12, 13), List.of(19_998, 19_997), 19_998);
         assertThat(stranger.hawser().snapshot().shares()).isEmpty();
+    }
+
+    @Test
+    void aReadWithTheWrongTypeOfKeyThrows() {
+        run(owner, tx -> {
+            numbers(owner.share("share0")).put(tx, 7, 1);
+            owner.share("share0").set("tags", String.class).add(tx, "cold");
+        });
+        SharedMap<String, Integer> wrong = remote.map("numbers", Integer.class);
+
+        assertThat(List.<Consumer<Transaction>>of(
+                        tx -> wrong.put(tx, "7", Objects.requireNonNullElse(wrong.get(tx, "7"), 0)),
+                        wrong::size,
+                        tx -> wrong.scanBackwards(tx, "1", "9", 5)))
+                .allSatisfy(body -> assertThat(failureOf(body))
+                        .isInstanceOf(MappingException.class)
+                        .hasMessageContaining("numbers/7"));
+        assertThat(failureOf(tx -> remote.set("tags", Long.class).contains(tx, 1L)))
+                .hasMessageContaining("tags/cold");
+        assertThat(failureOf(tx -> remote.set("tags", LocalDate.class).contains(tx, LocalDate.EPOCH)))
+                .hasMessageContaining("tags/cold is no LocalDate");
+        assertThat(story.<Throwable>await(
+                        stranger.hawser().fetchAsync(wrong::keys).handle((keys, failure) -> failure)))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void aNameThatHasKeysOfTwoTypesCanBeReadWithBoth() {
+        SharedMap<String, Integer> byText = remote.map("numbers", Integer.class);
+        run(stranger, tx -> {
+            numbers(remote).put(tx, 7, 1);
+            byText.put(tx, "a", 2);
+        });
+
+        List<Boolean> found = commit(
+                stranger,
+                tx -> List.of(
+                        numbers(remote).containsKey(tx, 7),
+                        numbers(remote).containsKey(tx, 8),
+                        byText.containsKey(tx, "b"),
+                        byText.containsKey(tx, "a")));
+
+        assertThat(found).containsExactly(true, false, false, true);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
@@ -81,7 +82,13 @@ final class CommitRequest {
                 version.isTextual() || version.isNull(),
                 "\"version\" must be that of a read, or null for an entry that must be absent");
         JsonEntry place = JsonEntry.ofPlace(condition.members().without("version"));
-        add(place, share -> ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue()));
+        CollectionKey collection = place.collection();
+        add(place, share -> {
+            if (collection != null) {
+                share.checkKeys(collection, sample -> KeyTypes.require(place.share(), collection, sample));
+            }
+            ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue());
+        });
     }
 
     private void addWrite(Arguments write) {

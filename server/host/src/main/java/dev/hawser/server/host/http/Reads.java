@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.copy.Pages;
@@ -13,6 +14,7 @@ import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.values.CollectionKey;
@@ -43,6 +45,7 @@ record Reads(HawserClient hawser) {
         String share = query.text("share");
         Key key = keyOf(query, query.typed("key"));
         return fetch(share, Selection.of(key)).thenApply(fetched -> {
+            requireKeyType(share, fetched.extract());
             byte[] object = pagesOf(share, List.of(fetched)).get(key);
             return object == null
                     ? new Answer(
@@ -71,6 +74,9 @@ record Reads(HawserClient hawser) {
         }
         var selection = new Selection(range, Integer.parseInt(limit), backwards);
         return fetch(share, selection).thenApply(fetched -> {
+            if (query.typed("from") != null || query.typed("to") != null) {
+                requireKeyType(share, fetched.extract());
+            }
             Pages pages = pagesOf(share, List.of(fetched));
             TypedJson.require(pages.firstIn(list.range()) == null, "a list is read whole, with kind=list");
             List<ObjectNode> entries = entriesIn(share, pages);
@@ -97,6 +103,13 @@ record Reads(HawserClient hawser) {
                     });
                     return Answer.ok(body);
                 });
+    }
+
+    private static void requireKeyType(String share, Extract extract) {
+        CollectionKey asked = CollectionKey.owning(extract.range().from());
+        if (asked != null) {
+            KeyTypes.require(share, asked, extract.sample());
+        }
     }
 
     /** Only a bound tells the type of the keys. Without one, the range has all collections of the name. */

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
@@ -80,7 +81,8 @@ final class Extractor {
             through = Math.min(through, below);
         }
         long since = mayBeWrittenAfter(share, range, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
-        var extract = new Extract(since, through, range, objects.toSlice());
+        Key sample = objects.size() == 0 ? sampleFor(range, share.objects()) : null;
+        var extract = new Extract(since, through, range, objects.toSlice(), sample == null ? Key.EMPTY : sample);
         context.courier()
                 .send(
                         lane,
@@ -97,6 +99,16 @@ final class Extractor {
 
     private static boolean mayBeWrittenAfter(ShareObjects share, KeyRange range, long time) {
         return time < share.horizon() || share.writtenAfter(range, time) != null;
+    }
+
+    /** Keys of each type are stored apart, so a reader that finds nothing may have asked with the wrong type. */
+    private static @Nullable Key sampleFor(KeyRange range, ObjectTable table) {
+        CollectionKey collection = CollectionKey.owning(range.from());
+        if (collection == null || collection.kind().withOtherKeys().isEmpty()) {
+            return null;
+        }
+        Key own = table.firstIn(collection.range());
+        return own != null ? own : collection.firstOfOtherType(table::firstIn);
     }
 
     /** Writes as many of the selected objects as fit, and returns the range of which they are all. */
