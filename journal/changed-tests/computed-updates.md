@@ -1,5 +1,7 @@
 # Tests changed for computed updates
 
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict. The older operations of maps are drawn a quarter less often.
+
 | Test | Change |
 |---|---|
 | `WireVectorsTest`, `wire-vectors.test.ts`, and TypeScript's scripted gateways | `Committed` and `Resolved` end with their returned values |

@@ -1,5 +1,7 @@
 # Tests changed when objects moved to a second thread
 
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict or stricter. The traps were not run again.
+
 | Test | Change |
 |---|---|
 | `DecidingAheadTest` | Stricter. Its commands and seeds are the same. The objects now lag at random, half of the plain attempts come through a table, and it also compares the objects and the applied times of keys |

@@ -1,5 +1,7 @@
 # Tests changed for bundles and overload
 
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** The two of `CommitsTest` are as strict. `inventedOriginsRunOut` is a little weaker, as an attempt that waits for ever would pass. The new inputs of `WaitForecastTest` were not tried against a planted fault.
+
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `Wiretap`, `Sieve`, `ScriptedLeader` | They show a bundle as its attempts, and its answer as their votes | No assertion changed. `Sieve` passes them on one by one, so its stories do not reach the leader's quick path |

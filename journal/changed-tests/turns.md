@@ -1,5 +1,7 @@
 # Tests changed for turns in one group
 
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** The change to `aTurnThatIsNotRenewedLapses` follows the new rule, and its assertion is the same.
+
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `RerunsWithOtherKeysTest.moreCallsThanKeysFormNoConvoyOfTurns` | It demanded that 400 calls commit 1.25 times as much as 40, where seeds give 1.19 to 1.51. It now demands that they commit more, and that they ask for fewer turns than a quarter of their commits | The first demand is weaker. The second is new, and names the cause. With the convoy the ratio is 1.00, and every loser asks for a turn |

@@ -1,5 +1,7 @@
 # Upgrades, live queries and the chart
 
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict.
+
 | Test | Change |
 |---|---|
 | `NettyMeshTest.mismatchedServersAreToldWhy`, `OtherReleaseTest` | They name ranges of versions, and demand the same refusal |
