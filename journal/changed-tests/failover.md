@@ -1,6 +1,6 @@
 # Tests that changed with failover
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** Two are weaker, as their rows admit: `BackToNormalTest` no longer limits a stall, and nothing demands service after a crash beside a lost server. Both were expected failures, so no demand that held was lost. `eachServerRestartsOnPurpose` had its timing changed after it failed: handing the leads back now falls under the limit of 150 ms, and not under that of 25. The limits of `BestLeaderTest` were eased by design, with the patience. Its two stories in which a returning leader must not get the lead watch for only 10 and 15 s, which is now less than that patience. The rest are as strict.
+**Second reading, in [the eighth check](../checking-the-promises-8.md).** Two are weaker, as their rows admit: `BackToNormalTest` no longer limits a stall, and nothing demands service after a crash beside a lost server. Both were expected failures, so no demand that held was lost. `eachServerRestartsOnPurpose` had its timing changed after it failed: handing the leads back now falls under the limit of 150 ms, and not under that of 25. The limits of `BestLeaderTest` were eased by design, with the patience. Its two stories in which a returning leader must not get the lead watch for only 10 and 15 s, which is now less than that patience. The rest are as strict. The change to the Spin model was not read.
 
 | Test | Change | What demands the rule now |
 |---|---|---|
