@@ -45,7 +45,7 @@ Each is given with its seed, and with its first number of data groups in bracket
 | `8be1b252` | `growth` 8201 | `real-time` 8201 (3), `halves` 8201 (4), `features` 8212 (3), `planned` 9101 (3) |
 | `4aa2f58b` | `features` 9004, `leaders` 8202, `floods` 8203, `hot` 8204, `splits` 8202, `power` 8202, `planned` 8203 | `mixed` 8201 (4) |
 
-The benchmark's own checks found no violation in 7 runs of `moves` and `storm`, with a killed or frozen leader, an empty follower, or a restart of all servers. Beside other runs, two such restarts did not get back to normal before the load ended. On the same four cores without those, the stall was 7.5 s, and the rate then 36,000 commits a second.
+The benchmark's own checks found no violation in 10 runs of `moves` and `storm`, with a killed, frozen or slow leader, an empty follower, or a restart of all servers. Beside other runs, two such restarts did not get back to normal before the load ended. On the same four cores without those, the stall was 7.5 s, and the rate then 36,000 commits a second.
 
 These were tried by hand on one server, and were right:
 
@@ -74,12 +74,13 @@ Each page in [changed-tests](changed-tests) that changed since `d922c123` now be
 | `FailoverTest.eachServerRestartsOnPurpose` | After it failed, it waits until the leads have gone back. That wait of 34 ms is now held only to the limit of 150 |
 | `IndexAudit` | After it failed, it waits for the index's first answer, as the documents already said |
 | The simulation's forger | After a seed failed, it stops with its application |
+| `FeedAudit` | After a seed failed, it waits for the rivals' transactions to end |
 | `BestLeaderTest` | It waits 22 to 30 s longer, as the system does |
 | `LimitsTest.inventedOriginsRunOut...` | An attempt must not be refused, where it had to be sent |
 | Three expected failures | They now demand what the system does: beside a lost server after a crash, with a store that cannot catch up, and for an id beside a lost group |
 
 ## Not checked
 
-Rows 53 to 58 and 62 to 65, browsers and Spring. Faults on a secured cluster, but for one benchmark. Rolling upgrades, the chart, and an interrupted import. The feed at the edge of its retention, and after a recovery with loss.
+Rows 53 to 58 and 62 to 65, browsers and Spring. Faults on a secured cluster, but for two benchmarks. Rolling upgrades, the chart, and an interrupted import. The feed at the edge of its retention, and after a recovery with loss.
 
-But for one benchmark, rates stayed at a few thousand commits a second. So followers did not feed because of the rate, and nothing shows whether the sockets' thread took over any writes. No run aimed at a lead or a replica that moves for its round trips, or at a split for load.
+Rates stayed at a few thousand commits a second, but for four benchmarks at 9,000 to 28,000. Nothing shows whether the sockets' thread took over any writes. No run aimed at a lead or a replica that moves for its round trips, or at a split for load.
