@@ -20,4 +20,6 @@ Reads go round the client's `fetch` and send one request themselves. That saves 
 
 A commit first finds each of its shares, and each condition is a read, as a version is a digest that the leader does not compute. Answers that a caller has not read are bounded for each connection, but are not counted against the port's room for unsent bytes.
 
+From Python, against three fresh servers on a busy machine, the medians were 6 ms for a read and 8 for a commit, and 2 to 3 ms more on a new connection. A hundred conditions took 63 ms, 10,000 puts 181 ms, and paging through 200,000 entries 1.4 s. The feed first sent its position after every page, 20 times a second, which drowned the commits in curl.
+
 A repeated commit is refused rather than answered as committed. The cluster keeps no digest of the body, so it could not tell a repeat from another commit under the same id.

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.http;
 
+import java.util.concurrent.TimeUnit;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
 import dev.hawser.client.feed.CommitJson;
@@ -18,10 +19,20 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
 
 /** Sends a feed as server-sent events. It asks for a page only when the last has been written, so a slow reader costs one page. */
-record EventStream(Channel channel, FeedReader feed) {
+final class EventStream {
+    private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int PAGE_BYTES = 128 << 10;
     private static final CommitJson COMMITS =
             new CommitJson(object -> Reads.VALUES.ofObject(object).toString());
+
+    private final Channel channel;
+    private final FeedReader feed;
+    private long lastEventNanos = System.nanoTime();
+
+    EventStream(Channel channel, FeedReader feed) {
+        this.channel = channel;
+        this.feed = feed;
+    }
 
     void start() {
         var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -51,8 +62,12 @@ record EventStream(Channel channel, FeedReader feed) {
                 });
     }
 
-    /** The last event has no data. It moves a quiet consumer's position on, and keeps proxies from ending the connection. */
-    private static String eventsOf(FeedBatch batch) {
+    /** An event without data moves a quiet consumer's position on, and keeps proxies from ending the connection. */
+    private String eventsOf(FeedBatch batch) {
+        if (batch.commits().isEmpty() && System.nanoTime() - lastEventNanos < QUIET_NANOS) {
+            return "";
+        }
+        lastEventNanos = System.nanoTime();
         var events = new StringBuilder();
         for (FeedCommit commit : batch.commits()) {
             events.append("id: ")
@@ -61,7 +76,7 @@ record EventStream(Channel channel, FeedReader feed) {
                     .append(COMMITS.lineOf(commit))
                     .append('\n');
         }
-        return events.append("id: ").append(batch.position()).append("\n\n").toString();
+        return events.isEmpty() ? "id: " + batch.position() + "\n\n" : events.toString();
     }
 
     private ChannelFuture send(String text) {
