@@ -1,6 +1,5 @@
 package dev.hawser.server.host.http;
 
-import java.util.concurrent.TimeUnit;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
 import dev.hawser.client.feed.CommitJson;
@@ -17,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 
 /** Sends a feed as server-sent events. It asks for a page only when the last has been written, so a slow reader costs one page. */
 final class EventStream {
