@@ -72,6 +72,4 @@ Two seeds in three use remote shares or indexes. Three rules were removed in tur
 
 On three real servers, each killed once, 36 threads made 64,000 careless writes and 12,600 lookups. 17,000 writes were aborted as duplicates, 8 of them without the holder's name, and no view or lookup had a number twice.
 
-## Not built
-
-Opening a range of a share, live. Frames, net changes, resume points and shortcuts would all need the range. The clients' partial copies, which know which keys they lack, are a start.
+Ranges that are open and live have [a page of their own](ranges.md).

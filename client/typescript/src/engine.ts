@@ -9,14 +9,13 @@ import { type ShortcutListener, type ShortcutPolicy, Shortcuts } from './shortcu
 import { Calls } from './transaction/calls.js';
 import { Ids } from './transaction/ids.js';
 import { Intake } from './view/intake.js';
-import { Openings } from './view/openings.js';
+import { type Hold, Openings } from './view/openings.js';
 import { Outages } from './view/outages.js';
 import { Views } from './view/views.js';
 import { Listeners } from './watch/listeners.js';
 import type { TransactionId } from './wire/id.js';
 import type { ResumePoint } from './wire/resume-point.js';
 import type { Incoming, ToProcess } from './wire/to-process.js';
-import type { ShareIdentity } from './view/share-identity.js';
 
 /** Puts the parts of a client together, and passes on to each what concerns it. */
 export class Engine implements ConnectionListener, ShortcutListener {
@@ -71,8 +70,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
     });
   }
 
-  releaseShare(share: ShareIdentity): void {
-    this.openings.release(share);
+  releaseShare(hold: Hold): void {
+    this.openings.release(hold);
     this.#onView();
   }
 
@@ -199,13 +198,14 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.tickListeners.notify();
   }
 
-  #onWelcome({ owner, commitLimit }: Incoming<'welcome'>): void {
+  #onWelcome({ owner, commitLimit, version }: Incoming<'welcome'>): void {
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);
     for (const share of this.#resumedShares) {
       if (!held.has(share)) this.connection.send({ kind: 'close', share });
     }
+    this.openings.narrowings.onWelcome(version);
     this.#outages.onWelcome();
     this.requests.onWelcome();
     this.openings.advance();

@@ -107,6 +107,18 @@ export class ShareNotOpenError extends HawserError {
   }
 }
 
+/** Only some ranges of a share are open, and a key outside them was read or written. It says nothing of whether the key exists. */
+export class RangeNotOpenError extends ShareNotOpenError {
+  override name = 'RangeNotOpenError';
+
+  constructor(share: string, key: string) {
+    super(
+      share,
+      `${share}:${key} lies outside the ranges that are open here. Keep within them, or open a range that has it.`,
+    );
+  }
+}
+
 /**
  * A share was used that has been deleted. A transaction that rejects with this has written nothing. The share's handles, collections and
  * references never work again, even if another share takes its name.

@@ -22,12 +22,13 @@ import { type Outcome, refused, type Resolution } from './outcomes.js';
 import type { SharedMap } from './collections/map.js';
 import { Lease } from './lease.js';
 import { type HistoryQuery, Past } from './past.js';
+import { keysOf, type Range } from './range.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
 import type { TransactionOptions } from './transaction/calls.js';
 import { requireOutsideBody, type Transaction } from './transaction/draft.js';
 import type { ShareCopy } from './view/share-copy.js';
-import type { ShareIdentity } from './view/share-identity.js';
+import type { Hold } from './view/openings.js';
 import { type Changes, copyBefore, type ReadContext, type Snapshot } from './view/snapshot.js';
 import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQueries } from './watch/live-queries.js';
@@ -103,11 +104,20 @@ export class Hawser extends Handle {
     return this.#engine.connection.state;
   }
 
-  /** Resolves once the copy holds every commit that was confirmed before the call. Several shares open all or none. */
-  open(name: string): Promise<Share>;
+  /**
+   * Resolves once the copy holds every commit that was confirmed before the call. Several shares open all or none.
+   *
+   * With `ranges`, only those are downloaded and kept up to date, and a read or a write of another key throws a `RangeNotOpenError`. A
+   * connection has one copy of a share, with at least the ranges of all its handles that are not closed. A call that needs more than the copy
+   * has replaces it, without a break, by one with just those ranges.
+   */
+  open(name: string, options?: { ranges?: readonly Range[] | undefined }): Promise<Share>;
   open(names: readonly string[]): Promise<Share[]>;
-  open(names: string | readonly string[]): Promise<Share | Share[]> {
-    return this.#open(names, false);
+  open(
+    names: string | readonly string[],
+    options?: { ranges?: readonly Range[] | undefined },
+  ): Promise<Share | Share[]> {
+    return this.#open(names, false, options?.ranges);
   }
 
   /**
@@ -154,8 +164,8 @@ export class Hawser extends Handle {
   }
 
   /** @internal Returns another handle on a share that is open, without waiting for its copy to be current. */
-  holdAgain(name: string): Share | undefined {
-    const share = this.#engine.openings.holdAgain(name);
+  holdAgain(name: string, ranges?: readonly Range[]): Share | undefined {
+    const share = this.#engine.openings.holdAgain(name, keysOf(ranges));
     return share && this.#handleOn(share);
   }
 
@@ -467,21 +477,26 @@ export class Hawser extends Handle {
     connection.close('The connection has been closed.');
   }
 
-  async #open(names: string | readonly string[], create: boolean): Promise<Share | Share[]> {
+  async #open(names: string | readonly string[], create: boolean, ranges?: readonly Range[]): Promise<Share | Share[]> {
     const [asked, startMs] = [[names].flat(), performance.now()];
     requireSendable(asked);
     if (create && asked.length > 0) {
       // Any process's deletion that got no answer may still be on its way, and must not strike a share that this returns.
       await this.#engine.requests.ask({ kind: 'keep', names: [...new Set(asked)] }, this.#deadlineMs);
     }
-    const shares = await this.#engine.openings.open(asked, create, this.#deadlineMs - (performance.now() - startMs));
+    const shares = await this.#engine.openings.open(
+      asked,
+      keysOf(ranges),
+      create,
+      this.#deadlineMs - (performance.now() - startMs),
+    );
     const handles = shares.map((share) => this.#handleOn(share));
     if (handles.every(({ isDeleted }) => !isDeleted)) return typeof names === 'string' ? handles[0]! : handles;
     // The notice of a deletion comes just after the frame that has ended the opening.
-    return this.#open(names, create).finally(() => handles.forEach((handle) => handle.close()));
+    return this.#open(names, create, ranges).finally(() => handles.forEach((handle) => handle.close()));
   }
 
-  #handleOn(share: ShareIdentity): Share {
-    return new Share(share, () => this.#engine.releaseShare(share));
+  #handleOn(hold: Hold): Share {
+    return new Share(hold.identity, () => this.#engine.releaseShare(hold));
   }
 }

@@ -35,6 +35,7 @@ export {
   NoSuchShareError,
   NotRetainedError,
   OutcomeUnknownError,
+  RangeNotOpenError,
   RefusedError,
   ShareDeletedError,
   ShareNotOpenError,
@@ -55,6 +56,7 @@ export type {
   Resolution,
   Unknown,
 } from './outcomes.js';
+export type { Range } from './range.js';
 export type { Share } from './share.js';
 export type { LongRunning, TransactionOptions } from './transaction/calls.js';
 export type { Transaction } from './transaction/draft.js';

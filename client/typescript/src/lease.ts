@@ -4,7 +4,7 @@ import { LeaseLostError } from './errors.js';
 import { Handle } from './handle.js';
 import { bytesOfKey } from './kernel/keys.js';
 import type { Transaction } from './transaction/draft.js';
-import { describeKey, KEY_CODECS } from './values/collection-keys.js';
+import { describeKey, KEY_CODECS, LEASE_NOTES } from './values/collection-keys.js';
 import { ShareIdentity } from './view/share-identity.js';
 import type { ReadContext } from './view/snapshot.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
@@ -43,7 +43,7 @@ export class Lease<V> extends Handle {
     if (entry.key.length > MAX_KEY_BYTES)
       throw new RangeError(`A lease's key takes at most ${MAX_KEY_BYTES} bytes with its map's name.`);
     [this.#map, this.#key, this.#noteKey] = [map, key, bytesToHex(bytesOfKey(entry.key))];
-    this.#notes = new SharedMap(new ShareIdentity(entry.share, entry.generation, true), '$leases', KEY_CODECS.string);
+    this.#notes = new SharedMap(new ShareIdentity(entry.share, entry.generation, true), LEASE_NOTES, KEY_CODECS.string);
 
     const word = { kind: 'keepLease', share: entry.share, token: this.#token } as const;
     let dueAtMs = 0;

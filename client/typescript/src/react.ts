@@ -17,6 +17,7 @@ import { ShareDeletedError } from './errors.js';
 import type { ConnectionState } from './connection/connection.js';
 import { type ConnectOptions, Hawser } from './hawser.js';
 import type { SharedMap } from './collections/map.js';
+import { keysOf, type Range } from './range.js';
 import type { Share } from './share.js';
 import { keyOfBytes } from './kernel/keys.js';
 import { encodeContent } from './values/values.js';
@@ -66,17 +67,20 @@ export function useHawser(): Hawser {
   return hawser;
 }
 
+type ShareOptions = { create?: boolean; ranges?: undefined } | { create?: false; ranges: readonly Range[] | undefined };
+
 /**
  * Keeps a share open while the component is mounted. It returns undefined until the share's copy has arrived, and throws
  * to the nearest error boundary if the share cannot be opened, or is deleted. Components that use one share have one copy of it.
  *
- * @param options with `create`, a share that does not exist is created
+ * @param options with `create`, a share that does not exist is created. With `ranges`, only those are opened, as by `Hawser.open`
  */
-export function useShare(name: string, { create = false } = {}): Share | undefined {
+export function useShare(name: string, { create = false, ranges }: ShareOptions = {}): Share | undefined {
   const hawser = useHawser();
   // A component that mounts while the page is cut off gets the copy that the others show.
-  const open = async () => hawser.holdAgain(name) ?? (create ? hawser.create(name) : hawser.open(name));
-  const { value, error } = useOpened(open, [hawser, name, create]);
+  const open = async () =>
+    hawser.holdAgain(name, ranges) ?? (create ? hawser.create(name) : hawser.open(name, { ranges }));
+  const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)]);
   const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
   const isDeleted = () => value?.isDeleted;
   if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);

@@ -171,6 +171,7 @@ const toGateway: ToGateway[] = [
   { kind: 'overloaded' },
   { kind: 'mayFallSilent', micros: 70_000 },
   { kind: 'keepLease', share: 'yard', token: -42n, ends: true },
+  { kind: 'narrow', share: 'yard', ranges: [{ from: 'a', to: 'b' }] },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },

@@ -35,6 +35,25 @@ export function renderSlots(addresses: string, shares: string[]): void {
   );
 }
 
+/** Lists some ranges of one share's slots, each in a component of its own. */
+export function renderRanges(addresses: string, name: string, bounds: [string, string][]): void {
+  root.render(
+    <StrictMode>
+      <HawserProvider addresses={addresses}>
+        {bounds.map(([from, to], place) => (
+          <SomeSlots key={place} name={name} from={from} to={to} />
+        ))}
+      </HawserProvider>
+    </StrictMode>,
+  );
+}
+
+function SomeSlots({ name, from, to }: { name: string; from: string; to: string }) {
+  const share = useShare(name, { ranges: [{ collection: 'slots', from, to }] });
+  const slots = useLiveQuery(useHawser(), (now) => share?.map<string>('slots').scan(now, { from, to }), [share]);
+  return slots && `${[...slots.keys()]};`;
+}
+
 function Slots({ name }: { name: string }) {
   const hawser = useHawser();
   const share = useShare(name);

@@ -116,6 +116,23 @@ test('while one object is in doubt, no container is shown in two shares', async 
   await expect.poll(shown).toBe('yard=BOX1;rail=BOX2;');
 });
 
+test('components open ranges of one share, and follow a change of theirs', async () => {
+  const hawser = await Hawser.connect(addresses, { deadlineMs: 60_000 });
+  onTestFinished(() => hawser.close());
+  const slots = (await hawser.create('rows')).map<string>('slots');
+  await hawser.transact((tx) => ['a1', 'b1', 'c1'].forEach((slot) => slots.put(tx, slot, 'BOX')));
+  const { call, shown } = await visitHarness();
+  const [a, b, c] = ['ab', 'bc', 'cd'].map((bounds) => [...bounds]);
+
+  await call('renderRanges', addresses, 'rows', [a, b]);
+  await expect.poll(shown).toBe('a1;b1;');
+  await call('renderRanges', addresses, 'rows', [a, c]);
+  await expect.poll(shown).toBe('a1;c1;');
+  await hawser.transact((tx) => slots.moveTo(tx, 'a1', slots, 'c2'));
+
+  await expect.poll(shown).toBe(';c1,c2;');
+});
+
 test('a component that mounts while its page is cut off gets the copy that the others show', async () => {
   const { proxy, call, shown } = await visitHarness();
   await call('render', proxy.address, ['a']);

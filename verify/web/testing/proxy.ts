@@ -5,6 +5,9 @@ type Direction = 'toGateway' | 'toProcess';
 
 /** A TCP proxy on loopback that a test can stall and cut. */
 export class Proxy {
+  /** How much it has passed on. */
+  readonly bytes = { toGateway: 0, toProcess: 0 };
+
   readonly #sources = new Map<Socket, Direction>();
   readonly #held = new Set<Direction>();
   readonly #server = createServer((socket) => this.#accept(socket));
@@ -56,7 +59,10 @@ export class Proxy {
   #forward(source: Socket, sink: Socket, direction: Direction): void {
     this.#sources.set(source, direction);
     source.setNoDelay();
-    source.on('data', (bytes) => sink.write(bytes));
+    source.on('data', (bytes) => {
+      this.bytes[direction] += bytes.length;
+      sink.write(bytes);
+    });
     source.on('error', () => sink.destroy());
     source.on('close', () => {
       this.#sources.delete(source);

@@ -1,7 +1,7 @@
 import { refusalFor, RefusedError } from '../errors.js';
 import { type Refused, refused } from '../outcomes.js';
 import type { ResumePoint } from '../wire/resume-point.js';
-import { encode, type ToGateway } from '../wire/to-gateway.js';
+import { encode, NEWEST_VERSION, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
@@ -301,7 +301,15 @@ export class Connection {
     if (!this.listener.areAllSharesCurrent() || shares.length > MAX_NAMED_SHARES) return undefined;
     const [token, bookmarks, madeAt] = [this.tokens.current, this.bookmarks.all, new Moment()];
     return {
-      hello: encode({ kind: 'hello', cluster: this.#cluster, token, view, shares, bookmarks }),
+      hello: encode({
+        kind: 'hello',
+        newestVersion: NEWEST_VERSION,
+        cluster: this.#cluster,
+        token,
+        view,
+        shares,
+        bookmarks,
+      }),
       complete: (successor, welcome) => {
         const isUnchanged =
           this.listener.areAllSharesCurrent() && String(this.listener.heldShares().shares) === String(shares);
@@ -357,6 +365,7 @@ export class Connection {
     this.#sessionToken = this.tokens.current;
     const hello = {
       kind: 'hello' as const,
+      newestVersion: NEWEST_VERSION,
       cluster: this.#cluster,
       token: this.#sessionToken,
       ...this.listener.holdings(),

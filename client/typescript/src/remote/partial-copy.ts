@@ -1,3 +1,4 @@
+import { lastThat } from '../kernel/key-ranges.js';
 import type { Key, KeyRange } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import type { Selection } from '../kernel/selection.js';
@@ -27,19 +28,9 @@ export class PartialCopy {
 
   /** Returns the selection's range from the first key that has not been fetched, if there is one. */
   missingOf({ from, to, backwards }: Selection): KeyRange | undefined {
-    const held = this.#lastThat((range) => (backwards ? range.from < to : range.from <= from));
+    const held = lastThat(this.#ranges, (range) => (backwards ? range.from < to : range.from <= from));
     if (held && backwards && held.to >= to) to = held.from;
     if (held && !backwards && held.to > from) from = held.to;
     return from < to ? { from, to } : undefined;
-  }
-
-  #lastThat(isEarlyEnough: (range: KeyRange) => boolean): KeyRange | undefined {
-    let [low, high] = [0, this.#ranges.length];
-    while (low < high) {
-      const middle = (low + high) >>> 1;
-      if (isEarlyEnough(this.#ranges[middle]!)) low = middle + 1;
-      else high = middle;
-    }
-    return this.#ranges[low - 1];
   }
 }

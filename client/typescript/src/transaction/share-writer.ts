@@ -74,6 +74,7 @@ export class ShareWriter extends ShareReader {
   }
 
   guard(guard: Guard): void {
+    this.base.requireOpen(guard.key);
     this.#guards.push(guard);
   }
 
@@ -103,6 +104,7 @@ export class ShareWriter extends ShareReader {
   }
 
   write(write: Write): void {
+    this.base.requireOpen(write.key);
     // An append has no key until it commits, so a delete of the key that it is previewed under would miss it.
     const append = write.kind === 'delete' && this.#appendsByPreviewKey.get(write.key);
     if (append) {
@@ -118,6 +120,7 @@ export class ShareWriter extends ShareReader {
   /** Tells whether a later copy would answer some read differently. */
   isOutdatedBy(later: ShareCopy): boolean {
     const [before, after] = [this.base.tree, later.tree];
+    if (!later.ranges.equals(this.base.ranges)) return true;
     if (before === after) return false;
     // A new doubt outdates a read too, as what was read may by now have moved on, and be in another share.
     const hasDoubts = this.base.doubts.length + later.doubts.length > 0;
@@ -142,6 +145,7 @@ export class ShareWriter extends ShareReader {
   }
 
   dependOn(span: Span): void {
+    this.base.requireOpen(span);
     if (typeof span === 'string') this.#keysRead.add(span);
     else this.#addRange(span);
     const doubtful = this.base.firstInDoubt(span);

@@ -22,6 +22,9 @@ export interface KeyCodec<K> {
   decode(stored: Key): K;
 }
 
+/** The map in which a share has the notes of its leases. */
+export const LEASE_NOTES = '$leases';
+
 export const Kind = { counter: 7, queue: 8, list: 9 } as const;
 
 /** What follows a list's prefix in the keys of its elements' positions, of its order, and of its values. */

@@ -1,4 +1,5 @@
 import { Moment } from '../connection/moment.js';
+import type { KeyRanges } from '../kernel/key-ranges.js';
 import { MalformedError } from '../kernel/reader.js';
 import type { Tree } from '../kernel/tree.js';
 import { Writer } from '../kernel/writer.js';
@@ -12,11 +13,14 @@ const KEPT_MS = 600_000;
  * only saves the gateway from sending some of a later frame.
  */
 export class Downloads {
-  readonly #byShare = new Map<number, { point: ResumePoint; tree: Tree; keptAt: Moment; reports: number }>();
+  readonly #byShare = new Map<
+    number,
+    { point: ResumePoint; ranges: KeyRanges; tree: Tree; keptAt: Moment; reports: number }
+  >();
 
-  keep(point: ResumePoint, tree: Tree): void {
+  keep(point: ResumePoint, ranges: KeyRanges, tree: Tree): void {
     const reports = (this.#byShare.get(point.share)?.reports ?? 0) + 1;
-    this.#byShare.set(point.share, { point, tree, keptAt: new Moment(), reports });
+    this.#byShare.set(point.share, { point, ranges, tree, keptAt: new Moment(), reports });
   }
 
   /** Returns as many points as fit in so many bytes. Those that were reported most often come first, as they are of the largest downloads. */
@@ -28,8 +32,9 @@ export class Downloads {
       .filter((point) => writeResumePoint(measured, point).size <= roomBytes);
   }
 
-  /** If it has been given up since the hello, the session ends, and the next one starts the download afresh. */
-  treeOf(share: number): Tree {
+  /** If it has been given up since the hello, or is of other ranges, the session ends, and the next one starts the download afresh. */
+  treeOf(share: number, ranges: KeyRanges): Tree {
+    if (!this.#byShare.get(share)?.ranges.equals(ranges)) this.forget(share);
     const kept = this.#byShare.get(share);
     if (!kept) throw new MalformedError('it resumes a download that has been given up');
     return kept.tree;

@@ -2,9 +2,12 @@ import type { Connection } from '../connection/connection.js';
 import { after, Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError } from '../errors.js';
+import { KeyRanges } from '../kernel/key-ranges.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
+import { Narrowings } from './narrowings.js';
+import type { ShareCopy } from './share-copy.js';
 import type { ShareAside, Views } from './views.js';
 import type { ShareIdentity } from './share-identity.js';
 
@@ -19,7 +22,14 @@ const SENT_AWAY_MS = 60_000;
 /** A download may start again when the process moves as its gateway has asked. The time that is lost in so many moves does not count. */
 const EXCUSED_MOVES = 3;
 
+/** What one handle has of a share. */
+export interface Hold {
+  readonly identity: ShareIdentity;
+  readonly ranges: KeyRanges;
+}
+
 interface Opening {
+  readonly ranges: KeyRanges;
   readonly names: readonly string[];
   /** The names as they were given. Each gets a handle, also if it is repeated. */
   readonly asked: readonly string[];
@@ -36,7 +46,7 @@ interface Opening {
   sentAwayLeftMs: number;
   hasLostItsCopy: boolean;
   /** Takes a failure, or else the shares that were asked for. */
-  end(result: Error | ShareIdentity[]): void;
+  end(result: Error | Hold[]): void;
 }
 
 /**
@@ -46,10 +56,11 @@ interface Opening {
  * Otherwise an answer could cross a close, and the two ends would disagree on whether the share is open.
  */
 export class Openings {
+  readonly narrowings: Narrowings;
   readonly #waiting = new Set<Opening>();
   readonly #askedFor = new Set<string>();
-  /** How many handles on each share have been given out and not closed. */
-  readonly #users = new Map<string, number>();
+  /** The handles on each share that have been given out and not closed. */
+  readonly #users = new Map<string, Set<Hold>>();
   #downloadBegan: Moment | undefined;
 
   constructor(
@@ -58,6 +69,8 @@ export class Openings {
     private readonly views: Views,
     private readonly beforeAsking: () => void,
   ) {
+    this.narrowings = new Narrowings(connection);
+    views.onReplaced = ({ name, ranges }) => this.narrowings.set(name, ranges);
     views.isOfUse = (shown) =>
       [...shown].some((name) => this.#users.has(name)) ||
       [...this.#waiting].some(({ names }) => names.every((name) => shown.has(name)));
@@ -72,9 +85,9 @@ export class Openings {
    * Resolves once the latest snapshot has all the shares, with every commit that was confirmed before the call. The time in which its
    * copies arrive does not count, unless they are lost on the way.
    */
-  open(names: readonly string[], create: boolean, timeoutMs: number): Promise<ShareIdentity[]> {
+  open(names: readonly string[], ranges: KeyRanges, create: boolean, timeoutMs: number): Promise<Hold[]> {
     return new Promise((resolve, reject) => {
-      const end = (result: Error | ShareIdentity[]) => {
+      const end = (result: Error | Hold[]) => {
         clearTimeout(timer);
         if (!this.#waiting.delete(opening)) return;
         if (!(result instanceof Error)) return resolve(result);
@@ -84,7 +97,7 @@ export class Openings {
       const opening: Opening = {
         ...{ names: [...new Set(names)], asked: names, create, began: new Moment(), perhapsStale: new Set(names), end },
         ...{ allowedMs: timeoutMs, framesAheadLeft: FRAMES_AHEAD, sentAwayLeftMs: SENT_AWAY_MS, hasLostItsCopy: false },
-        ...{ movesLeft: EXCUSED_MOVES, timeoutMs, fewestKeysLeft: new Map() },
+        ...{ movesLeft: EXCUSED_MOVES, timeoutMs, fewestKeysLeft: new Map(), ranges },
       };
       const expire = () => {
         const isExcused = this.#downloadBegan && (opening.framesAheadLeft > 0 || this.#isArriving(opening));
@@ -99,12 +112,25 @@ export class Openings {
     });
   }
 
-  /** Takes one more handle on a share that has one, however old its copy is, and also if it is unavailable. */
-  holdAgain(name: string): ShareIdentity | undefined {
-    const [users, share] = [this.#users.get(name), this.views.sessionShares().get(name)];
-    if (!users || share === undefined) return undefined;
-    this.#users.set(name, users + 1);
-    return this.views.identityOf(share);
+  /** Takes one more handle on ranges that another handle has, however old its copy is, and also if it is unavailable. */
+  holdAgain(name: string, ranges: KeyRanges): Hold | undefined {
+    const other = [...(this.#users.get(name) ?? [])].find((hold) => hold.ranges.covers(ranges));
+    return other && this.#hold(other.identity, ranges);
+  }
+
+  #hold(identity: ShareIdentity, ranges: KeyRanges): Hold {
+    const hold = { identity, ranges };
+    this.#users.set(identity.name, (this.#users.get(identity.name) ?? new Set<Hold>()).add(hold));
+    return hold;
+  }
+
+  isAskingFor(share: number): boolean {
+    return this.#askedFor.has(this.views.identityOf(share)!.name);
+  }
+
+  /** Hears that shares may be within reach again. */
+  onPulse(): void {
+    for (const opening of this.#waiting) this.#askForMoreRanges(opening);
   }
 
   /** Hears that some of a frame has come. */
@@ -170,11 +196,12 @@ export class Openings {
   }
 
   /** Gives up one handle, and closes the share if that was the last and no open awaits it. */
-  release({ name, isDeleted }: ShareIdentity): void {
+  release(hold: Hold): void {
+    const { name, isDeleted } = hold.identity;
     if (isDeleted) return;
-    const left = this.#users.get(name)! - 1;
-    if (left > 0) this.#users.set(name, left);
-    else this.#users.delete(name);
+    const users = this.#users.get(name)!;
+    users.delete(hold);
+    if (users.size === 0) this.#users.delete(name);
     this.#closeUnwanted([name]);
   }
 
@@ -187,10 +214,14 @@ export class Openings {
   #close(name: string): void {
     this.#users.delete(name);
     const share = this.views.sessionShares().get(name);
-    if (share === undefined) return;
-    this.views.drop(share, name);
+    if (share !== undefined) this.views.drop(share, name);
     // A close must not cross the answer to an open. Whoever has asked for the share closes it afterwards.
-    if (!this.#askedFor.has(name)) this.connection.send({ kind: 'close', share });
+    if (!this.#askedFor.has(name)) this.#sendClose(name, share);
+  }
+
+  #sendClose(name: string, share: number | undefined): void {
+    if (share !== undefined) this.connection.send({ kind: 'close', share });
+    this.narrowings.set(name, KeyRanges.ALL);
   }
 
   /** Ends the openings whose shares have all arrived, and asks for what the others lack. */
@@ -200,17 +231,49 @@ export class Openings {
 
   #advance(opening: Opening): void {
     if (this.connection.state === 'closed') return opening.end(new RefusedError(this.connection.refusal()));
-    if (opening.names.every((name) => this.views.latest.copies.has(name))) {
+    if (opening.names.every((name) => this.#keeps(name, opening.ranges))) {
       if (opening.perhapsStale.size > 0 && !this.views.latest.freshAt.isAfter(opening.began)) return;
-      for (const name of opening.asked) this.#users.set(name, (this.#users.get(name) ?? 0) + 1);
-      return opening.end(opening.asked.map((name) => this.views.latest.copyOf(name).identity));
+      return opening.end(
+        opening.asked.map((name) => this.#hold(this.views.latest.copyOf(name).identity, opening.ranges)),
+      );
     }
+    this.#askForMoreRanges(opening);
     const inSession = this.views.sessionShares();
     const lacking = opening.names.filter((name) => !inSession.has(name) && !this.#askedFor.has(name));
     if (inSession.size + this.#askedFor.size + lacking.length > MAX_OPEN_SHARES) {
       opening.end(new RefusedError(refused('tooLarge', `At most ${MAX_OPEN_SHARES} shares can be open at once.`)));
     } else if (lacking.length > 0) {
       this.#ask(lacking, opening);
+    }
+  }
+
+  /** Tells whether the latest snapshot has the ranges of a share, and no copy that lacks them is about to follow. */
+  #keeps(name: string, ranges: KeyRanges): boolean {
+    const shown = this.views.latest.copies.get(name);
+    if (!shown?.ranges.covers(ranges)) return false;
+    return shown.ranges.isAll || Boolean(this.#settledCopyOf(name)?.ranges.covers(ranges));
+  }
+
+  #settledCopyOf(name: string): ShareCopy | undefined {
+    const shown = this.views.latest.copies.get(name);
+    return shown && !this.#askedFor.has(name) ? this.views.settledCopy(shown.id) : undefined;
+  }
+
+  /** Asks for a new copy of each share that lacks some of the opening's ranges. */
+  #askForMoreRanges(opening: Opening): void {
+    for (const name of opening.names) {
+      const copy = this.#settledCopyOf(name);
+      if (!copy || copy.ranges.covers(opening.ranges) || this.connection.isUnavailable(copy.id)) continue;
+      const askers = [...this.#waiting].filter(({ names }) => names.includes(name));
+      const wanted = KeyRanges.union([...askers, ...(this.#users.get(name) ?? [])].map(({ ranges }) => ranges));
+      // The old copy must stay current until the new one is whole.
+      this.narrowings.set(name, KeyRanges.union([wanted, copy.ranges]));
+      const isWanted = () => this.#waiting.has(opening) && !this.connection.isUnavailable(copy.id);
+      this.#reopen([{ copy, view: 0 }], isWanted, (_, failure) => {
+        if (!failure) return this.views.replace(copy, wanted);
+        this.narrowings.set(name, copy.ranges);
+        if (isWanted()) opening.end(failure);
+      });
     }
   }
 
@@ -221,6 +284,18 @@ export class Openings {
   askBack(aside: readonly ShareAside[]): void {
     const shares = aside.filter(({ copy }) => !this.#askedFor.has(copy.name));
     if (shares.length === 0) return;
+    this.#reopen(
+      shares,
+      () => false,
+      (copy, failure) => failure ?? this.views.rejoin(copy),
+    );
+  }
+
+  #reopen(
+    shares: readonly ShareAside[],
+    isWanted: () => boolean,
+    ifStillOpen: (copy: ShareCopy, failure?: Error) => unknown,
+  ): void {
     // It asks by id, so that no later share of the same name can take the place of one that has been deleted.
     const [ids, views] = [shares.map(({ copy }) => copy.id), shares.map(({ view }) => view)];
     const onEnd = (reply: Incoming<'opened'> | Error) => {
@@ -228,19 +303,20 @@ export class Openings {
       for (const { copy } of shares) {
         this.#askedFor.delete(copy.name);
         // A share that has been closed meanwhile has lost its copy, so whoever wants it again must open it anew.
-        if (!open.has(copy.name)) this.connection.send({ kind: 'close', share: copy.id });
-        else if (!(reply instanceof Error)) this.views.rejoin(copy);
+        if (!open.has(copy.name)) this.#sendClose(copy.name, copy.id);
+        else ifStillOpen(copy, reply instanceof Error ? reply : undefined);
       }
       this.advance();
     };
     this.beforeAsking();
     for (const { copy } of shares) this.#askedFor.add(copy.name);
-    this.requests.send({ kind: 'reopen', shares: ids, views }, onEnd, () => false);
+    this.requests.send({ kind: 'reopen', shares: ids, views }, onEnd, isWanted);
   }
 
   #ask(names: string[], opening: Opening): void {
     this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
+    for (const name of names) this.narrowings.set(name, opening.ranges);
     for (const { perhapsStale } of this.#waiting) for (const name of names) perhapsStale.delete(name);
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
@@ -252,7 +328,7 @@ export class Openings {
       }
       if (reply.shares.length !== names.length || reply.generations.length !== names.length)
         throw new MalformedError('other shares are opened than were asked for');
-      names.forEach((name, i) => this.views.join(reply.shares[i]!, name, reply.generations[i]!));
+      names.forEach((name, i) => this.views.join(reply.shares[i]!, name, reply.generations[i]!, opening.ranges));
       this.#closeUnwanted(names);
     };
     // A request that outlived its call would keep shortcuts from moving the view for as long as the group is down.

@@ -28,13 +28,15 @@ export class Outages {
     // After an outage of the whole cluster the groups come back one by one, and a later one's shares should not leave for that moment.
     if (unavailable.length > 0 && this.#welcomedAt.elapsedMs() >= TUNING.staleViewMs) this.#setAsideLostShares();
     this.openings.askBack(this.views.sharesAside.filter(({ copy }) => !unavailable.includes(copy.id)));
+    this.openings.onPulse();
   }
 
   /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
   #setAsideLostShares(): void {
     const isOutOfReach = (share: number) => this.connection.isUnavailable(share);
     if (!this.openings.isAsking && [...this.views.sessionShares().values()].every(isOutOfReach)) return;
-    const lost = this.views.receivedShares.filter(isOutOfReach);
+    // Like a close, this must not cross the answer to a request for other ranges.
+    const lost = this.views.receivedShares.filter((share) => isOutOfReach(share) && !this.openings.isAskingFor(share));
     for (const share of lost) this.views.setAside(share);
     this.#sendAside(lost);
   }

@@ -1,7 +1,8 @@
 import { type Selection, through } from '../kernel/selection.js';
-import { InDoubtError } from '../errors.js';
+import { InDoubtError, RangeNotOpenError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { readFields } from '../kernel/fields.js';
+import { KeyRanges } from '../kernel/key-ranges.js';
 import { contains, firstInBoth, type Key, type KeyRange, type Span } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { diff, type Entry, get, scan, scanBackwards, type Tree } from '../kernel/tree.js';
@@ -74,6 +75,7 @@ export class ShareCopy extends ShareReader {
     readonly id: number,
     readonly identity: ShareIdentity,
     readonly tree: Tree,
+    readonly ranges = KeyRanges.ALL,
   ) {
     super();
     this.doubts = scan(tree, DOUBT_KEYS).map(readDoubt);
@@ -88,7 +90,7 @@ export class ShareCopy extends ShareReader {
   }
 
   emptied(): ShareCopy {
-    return new ShareCopy(this.id, this.identity, undefined);
+    return new ShareCopy(this.id, this.identity, undefined, this.ranges);
   }
 
   firstInDoubt(span: Span): Key | undefined {
@@ -124,6 +126,12 @@ export class ShareCopy extends ShareReader {
 
   /** Returns, in order, the keys of the range that differ from an earlier copy, if only in being in doubt. */
   keysChangedSince(earlier: ShareCopy | undefined, range: KeyRange): Iterable<Key> {
+    const changed = this.#keysDifferingFrom(earlier, range);
+    // A key that has left the open ranges has not been deleted.
+    return this.ranges.isAll ? changed : [...changed].filter((key) => this.ranges.has(key));
+  }
+
+  #keysDifferingFrom(earlier: ShareCopy | undefined, range: KeyRange): Iterable<Key> {
     const written = diff(earlier?.tree, this.tree, range);
     const spans = this.spansDoubtedDifferently(earlier, range);
     if (spans.length === 0) return written;
@@ -147,7 +155,15 @@ export class ShareCopy extends ShareReader {
     return [];
   }
 
+  requireOpen(span: Span): void {
+    if (this.ranges.isAll) return;
+    const isMark = typeof span === 'string' && span.startsWith(PENDING_MARK);
+    const outside = this.ranges.firstOutside(isMark ? span.slice(PENDING_MARK.length) : span);
+    if (outside !== undefined) throw new RangeNotOpenError(this.name, describeKey(outside));
+  }
+
   dependOn(span: Span): void {
+    this.requireOpen(span);
     const doubtful = this.firstInDoubt(span);
     if (doubtful !== undefined) throw new InDoubtError(this.name, describeKey(doubtful));
   }

@@ -1,4 +1,5 @@
 import { Moment } from '../connection/moment.js';
+import { KeyRanges } from '../kernel/key-ranges.js';
 import { isReserved } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import type { Tree } from '../kernel/tree.js';
@@ -17,6 +18,11 @@ export interface ShareAside {
   readonly view: number;
 }
 
+function changesIn(input: Reader, ranges: KeyRanges) {
+  const changes = input.all(readChange);
+  return ranges.isAll ? changes : changes.filter(({ key }) => ranges.has(key));
+}
+
 /**
  * Turns frames into snapshots.
  *
@@ -33,8 +39,10 @@ export class Views {
   readonly downloads = new Downloads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
+  /** Hears that a copy of other ranges has taken the place of an earlier one. */
+  onReplaced: (copy: ShareCopy) => void = () => {};
 
-  readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree }>();
+  readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree; ranges: KeyRanges }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #received = new Map<number, ShareCopy>();
   /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
@@ -88,13 +96,24 @@ export class Views {
   }
 
   /** Expects a copy of the share in the next frame. */
-  join(id: number, name: string, generation: number): void {
-    this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined });
+  join(id: number, name: string, generation: number, ranges = KeyRanges.ALL): void {
+    this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined, ranges });
+  }
+
+  /** Expects a copy of other ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */
+  replace({ id, identity }: ShareCopy, ranges: KeyRanges): void {
+    this.rejoin(new ShareCopy(id, identity, undefined, ranges));
+  }
+
+  /** Returns a share's copy of the last whole frame, unless one of other ranges is arriving. */
+  settledCopy(id: number): ShareCopy | undefined {
+    const [copy, staged] = [this.#received.get(id), this.#staged.get(id)];
+    return !staged || staged.ranges === copy?.ranges ? copy : undefined;
   }
 
   /** Expects in the next frame what has changed in a share since it was set aside. */
-  rejoin({ id, identity, tree }: ShareCopy): void {
-    this.#staged.set(id, { identity, tree });
+  rejoin({ id, identity, tree, ranges }: ShareCopy): void {
+    this.#staged.set(id, { identity, tree, ranges });
     this.#stagedCatchUp = true;
   }
 
@@ -136,24 +155,30 @@ export class Views {
     this.#stagedCatchUp ||= content !== 'entries';
     const input = new Reader(data);
     const changes =
-      content === 'entries' ? input.all((entry) => this.#readEntry(share, entry)).flat() : input.all(readChange);
-    const before = content === 'resumedCopy' ? this.downloads.treeOf(share) : held.tree;
+      content === 'entries'
+        ? input.all((entry) => this.#readEntry(share, entry, held.ranges)).flat()
+        : changesIn(input, held.ranges);
+    if (content === 'entries' && changes.length === 0) return;
+    const before = content === 'resumedCopy' ? this.downloads.treeOf(share, held.ranges) : held.tree;
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : before);
-    this.#staged.set(share, { identity: held.identity, tree });
+    this.#staged.set(share, { identity: held.identity, tree, ranges: held.ranges });
   }
 
   /** Keeps what is staged of a share, and returns its name, or nothing if the frames are no longer followed for it. */
   keepDownload(point: ResumePoint): string | undefined {
     const staged = this.#staged.get(point.share);
-    if (staged) this.downloads.keep(point, staged.tree);
+    if (staged) this.downloads.keep(point, staged.ranges, staged.tree);
     return staged?.identity.name;
   }
 
   /** Takes the frame's view, and when the probe that it names was sent. */
   onFrameEnd(view: number, probeSentAt: Moment | undefined): void {
     if (view < this.receivedTime) throw new MalformedError(`the view goes back from ${this.receivedTime} to ${view}`);
-    const copies = [...this.#staged].map(([id, { identity, tree }]) => new ShareCopy(id, identity, tree));
+    const copies = [...this.#staged].map(
+      ([id, { identity, tree, ranges }]) => new ShareCopy(id, identity, tree, ranges),
+    );
     for (const copy of copies) {
+      if ((this.#received.get(copy.id) ?? copy).ranges !== copy.ranges) this.onReplaced(copy);
       this.#received.set(copy.id, copy);
       this.downloads.forget(copy.id);
     }
@@ -173,10 +198,10 @@ export class Views {
     return !this.isOfUse(new Set(shown.map(({ name }) => name)));
   }
 
-  #readEntry(share: number, input: Reader) {
+  #readEntry(share: number, input: Reader, ranges: KeyRanges) {
     input.varint(); // The commit's time.
     const id = readId(input);
-    const changes = new Reader(input.bytes()).all(readChange);
+    const changes = changesIn(new Reader(input.bytes()), ranges);
     if (changes.some((change) => !isReserved(change.key))) this.#stagedCommits.push([id, share]);
     return changes;
   }

@@ -62,7 +62,7 @@ export class LiveQueries {
     }
     for (const [share, copy] of now.copies) {
       const [old, readers] = [before.copies.get(share), this.#byShare.get(share)];
-      if (old?.id !== copy.id) return yield* this.#asleep.keys();
+      if (old?.id !== copy.id || old.ranges !== copy.ranges) return yield* this.#asleep.keys();
       if (old === copy || !readers) continue;
       // A doubt may be about any key.
       if (old.doubts.length + copy.doubts.length > 0) return yield* this.#asleep.keys();

@@ -1,3 +1,4 @@
+import type { KeyRange } from '../kernel/keys.js';
 import type { Selection } from '../kernel/selection.js';
 import { Writer } from '../kernel/writer.js';
 import { type Attempt, type Births, type Claim, writeAttempt, writeClaim, writeDelivered } from './attempt.js';
@@ -6,7 +7,9 @@ import { type HistoryPosition, writePosition } from './history.js';
 import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
+/** The oldest version that this client speaks, and the newest. */
 const VERSION = 7;
+export const NEWEST_VERSION = 8;
 
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =
@@ -41,6 +44,7 @@ export type ToGateway =
       token: string;
       view: number;
       shares: readonly number[];
+      newestVersion?: number;
       role?: keyof typeof HELLO_KINDS;
       bookmarks?: readonly Bookmark[];
       resumePoints?: readonly ResumePoint[];
@@ -48,6 +52,7 @@ export type ToGateway =
   | { kind: 'bookmarks'; bookmarks: readonly Bookmark[] }
   | { kind: 'confirm'; ticket: Uint8Array; order: Question & { request: number } }
   | { kind: 'close'; share: number }
+  | { kind: 'narrow'; share: string; ranges: readonly KeyRange[] }
   | { kind: 'setAside'; shares: readonly number[] }
   | { kind: 'submit'; attempt: Attempt; groups?: number[]; label?: string }
   | {
@@ -87,6 +92,7 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'bookmarks':
       return out.byte(40).list(message.bookmarks, writeBookmark);
     case 'hello':
+      if (message.newestVersion) out.byte(120).varint(message.newestVersion);
       if (message.bookmarks?.length) out.byte(41).list(message.bookmarks, writeBookmark);
       if (message.resumePoints?.length) out.byte(42).list(message.resumePoints, writeResumePoint);
       out
@@ -99,6 +105,11 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'open':
       out.byte(2).varint(message.request);
       return out.list(message.names, (to, name) => to.string(name)).bool(message.create);
+    case 'narrow':
+      return out
+        .byte(92)
+        .string(message.share)
+        .list(message.ranges, (to, range) => to.key(range.from).key(range.to));
     case 'close':
       return out.byte(3).varint(message.share);
     case 'reopen':

@@ -61,7 +61,15 @@ export interface Denial {
 }
 
 export type ToProcess =
-  | { kind: 'welcome'; cluster: bigint; owner: bigint; time: number; gateways: string[]; commitLimit: number }
+  | {
+      kind: 'welcome';
+      cluster: bigint;
+      owner: bigint;
+      time: number;
+      gateways: string[];
+      commitLimit: number;
+      version?: number;
+    }
   | { kind: 'commitLimit'; bytes: number }
   | { kind: 'bookmarks'; bookmarks: Bookmark[] }
   | { kind: 'goodbye'; problem: Problem }
@@ -158,8 +166,10 @@ function readMessage(input: Reader): ToProcess {
   const kind = input.byte();
   switch (kind) {
     case 1:
+    case 120:
       return {
         kind: 'welcome',
+        ...(kind === 120 && { version: input.varint() }),
         cluster: input.i64(),
         owner: input.bigVarint(),
         time: input.varint(),

@@ -134,7 +134,11 @@ export const wire = {
 };
 
 export function readSent(input: Reader) {
-  const kind = input.byte();
+  let kind = input.byte();
+  if (kind === 120) {
+    input.varint(); // The newest version that the process speaks.
+    kind = input.byte();
+  }
   switch (kind) {
     case 40:
     case 41:

@@ -61,6 +61,18 @@ public interface Hawser extends AutoCloseable {
     CompletableFuture<List<Share>> openAsync(List<String> names);
 
     /**
+     * Opens only some ranges of a share, and otherwise does what {@link #open(String)} does. Only those are downloaded and kept up to date.
+     * A read or a write of another key throws {@link RangeNotOpenException}.
+     *
+     * <p>A connection has one copy of a share, with at least the ranges of all its handles that are not closed. A call that needs more
+     * than the copy has replaces it, without a break, by one with just those ranges.
+     */
+    Share open(String name, Range range, Range... more);
+
+    /** Does what {@link #open(String, Range, Range...)} does, without blocking. */
+    CompletableFuture<Share> openAsync(String name, Range range, Range... more);
+
+    /**
      * Creates the share unless it exists, and opens it. Blocks. No deletion whose caller had given up before the call strikes the share
      * that this returns. That takes an answer from the cluster's directory or the share's group, which {@link #open(String)} of a known share does not.
      */

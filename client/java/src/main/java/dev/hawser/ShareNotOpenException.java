@@ -1,7 +1,7 @@
 package dev.hawser;
 
 /** A share was used that is closed or deleted, was never opened, or was opened after the snapshot was taken. */
-public sealed class ShareNotOpenException extends HawserException permits ShareDeletedException {
+public sealed class ShareNotOpenException extends HawserException permits RangeNotOpenException, ShareDeletedException {
     private static final long serialVersionUID = 1;
 
     private final String share;

@@ -75,7 +75,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox);
         requests = new Requests(loop, connection);
-        openings = new Openings(loop, requests, views, intake::tellMainSession, connection::probeEarly);
+        openings = new Openings(loop, requests, views, intake::tellMainSession, connection);
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
@@ -174,7 +174,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         calls.onCommitLimit(welcome.commitLimit());
         ids.onLoggedTime(welcome.time());
         ids.onWelcome(welcome.owner(), loop.random(), Moment.now(loop));
-        views.onWelcome();
+        views.onWelcome(welcome.version());
         requests.onWelcome();
         openings.onWelcome();
         outages.onWelcome();

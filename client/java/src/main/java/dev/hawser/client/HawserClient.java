@@ -11,6 +11,7 @@ import dev.hawser.Lease;
 import dev.hawser.Match;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeListener;
+import dev.hawser.Range;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -24,6 +25,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
+import dev.hawser.client.collections.Ranges;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
@@ -33,6 +35,7 @@ import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -109,27 +112,42 @@ public final class HawserClient implements Hawser {
 
     @Override
     public List<Share> open(List<String> names) {
-        return awaitOpening(names, false);
+        return awaitOpening(names, KeyRanges.ALL, false);
     }
 
     @Override
     public CompletableFuture<List<Share>> openAsync(List<String> names) {
-        return startOpening(names, false);
+        return startOpening(names, KeyRanges.ALL, false);
+    }
+
+    @Override
+    public Share open(String name, Range range, Range... more) {
+        return awaitOpening(List.of(name), keysOf(range, more), false).get(0);
+    }
+
+    @Override
+    public CompletableFuture<Share> openAsync(String name, Range range, Range... more) {
+        CompletableFuture<List<Share>> opening = startOpening(List.of(name), keysOf(range, more), false);
+        return closingIfAbandoned(opening, opening.thenApply(shares -> shares.get(0)));
+    }
+
+    private static KeyRanges keysOf(Range range, Range... more) {
+        return Ranges.keysOf(Stream.concat(Stream.of(range), Stream.of(more)).toList());
     }
 
     @Override
     public List<Share> create(List<String> names) {
-        return awaitOpening(names, true);
+        return awaitOpening(names, KeyRanges.ALL, true);
     }
 
     @Override
     public CompletableFuture<List<Share>> createAsync(List<String> names) {
-        return startOpening(names, true);
+        return startOpening(names, KeyRanges.ALL, true);
     }
 
-    private List<Share> awaitOpening(List<String> names, boolean create) {
+    private List<Share> awaitOpening(List<String> names, KeyRanges ranges, boolean create) {
         requireMayBlock();
-        CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
+        CompletableFuture<List<Share>> opening = engine.questions.open(names, ranges, create);
         try {
             return awaitOrder(() -> opening);
         } catch (UnavailableException perhapsInterrupted) {
@@ -138,9 +156,13 @@ public final class HawserClient implements Hawser {
         }
     }
 
-    private CompletableFuture<List<Share>> startOpening(List<String> names, boolean create) {
-        CompletableFuture<List<Share>> opening = engine.questions.open(names, create);
-        CompletableFuture<List<Share>> result = orderOffLoop(opening);
+    private CompletableFuture<List<Share>> startOpening(List<String> names, KeyRanges ranges, boolean create) {
+        CompletableFuture<List<Share>> opening = engine.questions.open(names, ranges, create);
+        return closingIfAbandoned(opening, orderOffLoop(opening));
+    }
+
+    private <T> CompletableFuture<T> closingIfAbandoned(
+            CompletableFuture<List<Share>> opening, CompletableFuture<T> result) {
         result.whenComplete((shares, cancelledOrFailed) -> {
             if (cancelledOrFailed != null) {
                 closeOnArrival(opening);

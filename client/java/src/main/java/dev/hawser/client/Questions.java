@@ -20,6 +20,7 @@ import dev.hawser.client.view.Openings;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Loop;
@@ -76,7 +77,7 @@ final class Questions {
         this.openings = openings;
     }
 
-    CompletableFuture<List<Share>> open(List<String> names, boolean create) {
+    CompletableFuture<List<Share>> open(List<String> names, KeyRanges ranges, boolean create) {
         List<String> copied = List.copyOf(names);
         return ifSendable(
                 copied,
@@ -84,7 +85,7 @@ final class Questions {
                     if (create && !copied.isEmpty()) {
                         create(copied, result);
                     } else {
-                        openings.open(copied, false, timeoutMicros, result);
+                        openings.open(copied, ranges, false, timeoutMicros, result);
                     }
                 }));
     }
@@ -93,7 +94,8 @@ final class Questions {
     private void create(List<String> names, CompletableFuture<List<Share>> call) {
         long deadlineMicros = loop.nowMicros() + timeoutMicros;
         List<String> distinct = names.stream().distinct().toList();
-        Runnable open = () -> openings.open(names, true, Math.max(1, deadlineMicros - loop.nowMicros()), call);
+        Runnable open =
+                () -> openings.open(names, KeyRanges.ALL, true, Math.max(1, deadlineMicros - loop.nowMicros()), call);
         var unused = order(call, number -> new ToGateway.Keep(number, distinct), ToProcess.Done.class)
                 .whenComplete((done, failure) -> {
                     if (failure != null) {

@@ -11,6 +11,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,8 @@ class ConnectionTest extends ClientStory {
 
         assertThat(hello)
                 .isEqualTo(
-                        new ToGateway.Hello(ToGateway.VERSION, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH)));
+                        new ToGateway.Hello(ToGateway.VERSION, ScriptedGateway.CLUSTER, "", 100, List.of(YARD, BERTH))
+                                .speakingUpTo(Versions.CLIENT.newest()));
         assertThat(gateway.dialled).containsExactlyInAnyOrder("a:1", "b:1");
         assertThat(gateway.take(ToGateway.ListShares.class).request()).isEqualTo(request);
         gateway.send(new ToProcess.ShareNames(request, List.of("yard")));

@@ -16,6 +16,7 @@ import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,12 +41,13 @@ class ShortcutTest extends ClientStory {
     void aShortcutResumesFromTheViewAndIsAlmostSilentWhileIdle() {
         assertThat(leader.take(ToGateway.Hello.class))
                 .isEqualTo(new ToGateway.Hello(
-                        ToGateway.VERSION,
-                        ScriptedGateway.CLUSTER,
-                        "",
-                        100,
-                        List.of(YARD),
-                        ToGateway.Hello.Role.SHORTCUT));
+                                ToGateway.VERSION,
+                                ScriptedGateway.CLUSTER,
+                                "",
+                                100,
+                                List.of(YARD),
+                                ToGateway.Hello.Role.SHORTCUT)
+                        .speakingUpTo(Versions.CLIENT.newest()));
 
         loop.passMillis(10_000);
         assertThat(leader.takeAll(ToGateway.class)).hasSize(6).hasOnlyElementsOfType(ToGateway.Probe.class);

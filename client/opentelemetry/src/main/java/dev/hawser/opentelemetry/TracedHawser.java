@@ -9,6 +9,7 @@ import dev.hawser.HistoryQuery;
 import dev.hawser.Lease;
 import dev.hawser.Match;
 import dev.hawser.Outcome;
+import dev.hawser.Range;
 import dev.hawser.ReadContext;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -156,6 +157,16 @@ final class TracedHawser implements Hawser {
     @Override
     public Share remote(String name) {
         return hawser.remote(name);
+    }
+
+    @Override
+    public Share open(String name, Range range, Range... more) {
+        return hawser.open(name, range, more);
+    }
+
+    @Override
+    public CompletableFuture<Share> openAsync(String name, Range range, Range... more) {
+        return hawser.openAsync(name, range, more);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.hawser.ShareNotOpenException;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,6 +53,11 @@ public final class Raw {
         RawChanges raw = inside(changes, RawChanges.class);
         if (isAbout(raw, share)) {
             raw.forEachKey(share.name(), range, keys::add);
+            // A key that has left the open ranges has not been deleted.
+            KeyRanges open = raw.after().reader(share.name()).base().ranges();
+            if (!open.isAll()) {
+                keys.removeIf(key -> open.firstOutside(key) != null);
+            }
         }
         return keys;
     }

@@ -1,11 +1,13 @@
 package dev.hawser.client.raw;
 
 import dev.hawser.InDoubtException;
+import dev.hawser.RangeNotOpenException;
 import dev.hawser.client.copy.Contents;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.values.CollectionKey;
@@ -20,12 +22,18 @@ public final class ShareCopy implements ShareReader {
     private final long generation;
     private final Contents objects;
     private final List<Doubt> doubts;
+    private final KeyRanges ranges;
 
     /** Made when it is first needed. Threads may race on this, which only repeats the work. */
     private @Nullable DoubtfulKeys doubtfulKeys;
 
     /** Takes the objects, and the doubts that are among them. */
     public ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts) {
+        this(name, generation, objects, doubts, KeyRanges.ALL);
+    }
+
+    private ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts, KeyRanges ranges) {
+        this.ranges = ranges;
         this.name = name;
         this.generation = generation;
         this.objects = objects;
@@ -38,6 +46,22 @@ public final class ShareCopy implements ShareReader {
             doubts.add(Doubt.fromObject(cursor.value()));
         }
         return new ShareCopy(name, generation, new Contents(objects), List.copyOf(doubts));
+    }
+
+    /** Returns the same objects as a copy of only some ranges, in which they must all lie. */
+    public ShareCopy within(KeyRanges open) {
+        return open.equals(ranges) ? this : new ShareCopy(name, generation, objects, doubts, open);
+    }
+
+    public KeyRanges ranges() {
+        return ranges;
+    }
+
+    void requireOpen(Span span) {
+        Key outside = ranges.firstOutside(span);
+        if (outside != null) {
+            throw new RangeNotOpenException(name, CollectionKey.describe(outside));
+        }
     }
 
     public Contents contents() {
@@ -79,6 +103,7 @@ public final class ShareCopy implements ShareReader {
 
     @Override
     public void dependOn(Span span) {
+        requireOpen(span);
         Key doubtful = firstInDoubt(span);
         if (doubtful != null) {
             throw new InDoubtException(name, CollectionKey.describe(doubtful));

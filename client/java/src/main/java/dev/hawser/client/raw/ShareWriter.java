@@ -163,6 +163,7 @@ public final class ShareWriter implements ShareReader {
         if (remote != null) {
             load(Selection.of(span));
         }
+        base.requireOpen(span);
         reads.add(span);
         Key doubtful = base.firstInDoubt(span);
         if (doubtful != null) {
@@ -209,6 +210,7 @@ public final class ShareWriter implements ShareReader {
 
     /** Adds a guard, which the leader checks against the state before all of this transaction's writes. */
     public void guard(Guard guard) {
+        base.requireOpen(guard.key());
         guards = guards.isEmpty() ? new ArrayList<>() : guards;
         guards.add(guard);
     }
@@ -284,6 +286,7 @@ public final class ShareWriter implements ShareReader {
     }
 
     public void write(Write write) {
+        base.requireOpen(write.key());
         // An append has no key until it commits, so a delete of the key that it is previewed under would miss it.
         Integer append = write instanceof Change.Delete && preview != null ? preview.appendAt(write.key()) : null;
         if (append != null) {
@@ -326,6 +329,11 @@ public final class ShareWriter implements ShareReader {
         return !later.doubts().equals(base.doubts())
                 && reads.spans().stream()
                         .anyMatch(span -> !Objects.equals(base.firstInDoubt(span), later.firstInDoubt(span)));
+    }
+
+    /** Tells whether a later copy has other ranges open, so that a read may throw in only one of the two. */
+    public boolean hasOtherRangesIn(ShareCopy later) {
+        return !later.ranges().equals(base.ranges());
     }
 
     /** Returns its reads alone, as if they had been made on a later copy that answers them alike. */

@@ -252,7 +252,18 @@ final class Draft implements RawTransaction {
     boolean isOutdatedIn(View view) {
         return closedShare() != null
                 || overwrittenIn(view) != null
+                || hasOtherRangesIn(view)
                 || (!view.isWhole() && touches.keySet().stream().anyMatch(view::isUnavailable));
+    }
+
+    private boolean hasOtherRangesIn(View view) {
+        for (Touch touch : touches.values()) {
+            ShareCopy copy = view.find(touch.share.name());
+            if (copy != null && touch.writer.hasOtherRangesIn(copy)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Tells whether the view has a doubt on something that the run read. */

@@ -2,6 +2,7 @@ package dev.hawser.client.view;
 
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ResumePoint;
@@ -20,7 +21,7 @@ final class Downloads {
     /** What nobody has gone on with for so long is not worth its memory. */
     private static final long KEPT_MICROS = Micros.ofSeconds(600);
 
-    private record Kept(ResumePoint point, Pages pages, long keptAtMicros) {}
+    private record Kept(ResumePoint point, KeyRanges ranges, Pages pages, long keptAtMicros) {}
 
     private final Loop loop;
     private final Map<Integer, Kept> byShare = new TreeMap<>();
@@ -29,8 +30,8 @@ final class Downloads {
         this.loop = loop;
     }
 
-    void keep(ResumePoint point, Pages pages) {
-        byShare.put(point.share(), new Kept(point, pages, loop.nowMicros()));
+    void keep(ResumePoint point, KeyRanges ranges, Pages pages) {
+        byShare.put(point.share(), new Kept(point, ranges, pages, loop.nowMicros()));
     }
 
     /** Returns as many points as fit in so many bytes, and first those of the largest downloads. */
@@ -53,6 +54,12 @@ final class Downloads {
         Kept kept = byShare.get(share);
         ByteReader.require(kept != null, "it resumes a download that has been given up");
         return Objects.requireNonNull(kept).pages;
+    }
+
+    /** Forgets what has been kept of the share if that was for other ranges, and tells whether it has. */
+    boolean forgetUnlessOf(int share, KeyRanges ranges) {
+        Kept kept = byShare.get(share);
+        return kept != null && !kept.ranges.equals(ranges) && byShare.remove(share, kept);
     }
 
     void forget(int share) {

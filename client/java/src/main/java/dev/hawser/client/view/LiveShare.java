@@ -7,6 +7,7 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
@@ -42,7 +43,7 @@ final class LiveShare {
     /** The view that its copy is at, while it is aside or adrift. */
     long asideAt;
 
-    /** Whether the gateway has been asked to bring it back from aside, and has not answered. */
+    /** Whether the gateway has been asked to bring it back from aside, or for a copy of other ranges, and has not answered. */
     boolean askedBack;
 
     /** The group that the gateway last said it is in, or 0. */
@@ -50,6 +51,9 @@ final class LiveShare {
 
     /** Its place among the copies of the latest view, if that has it. */
     int slot;
+
+    /** The keys that frames are applied to. They differ from the copy's only while a new copy is staged. */
+    KeyRanges ranges = KeyRanges.ALL;
 
     private final long generation;
     private final long seed;
@@ -85,6 +89,11 @@ final class LiveShare {
 
     boolean hasInDoubt(TxId id) {
         return doubts().stream().anyMatch(doubt -> doubt.id().equals(id));
+    }
+
+    /** Tells whether a copy of other ranges may be on its way. */
+    boolean mayChangeRanges() {
+        return !copy.ranges().isAll() && (askedBack || !ranges.equals(copy.ranges()));
     }
 
     boolean isStaging() {
@@ -138,6 +147,7 @@ final class LiveShare {
         copy = mayChangeDoubts
                 ? ShareCopy.of(name, generation, editor.fold())
                 : new ShareCopy(name, generation, editor.freeze(), before);
+        copy = copy.within(ranges);
         doubts = copy.doubts();
         standing = Standing.CURRENT;
         endStaging();
@@ -145,6 +155,7 @@ final class LiveShare {
     }
 
     void dropStaged() {
+        ranges = copy.ranges();
         editor = new ContentsEditor(copy.pages(), seed, helper);
         endStaging();
     }

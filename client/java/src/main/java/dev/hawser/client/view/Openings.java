@@ -4,11 +4,13 @@ import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -56,18 +58,18 @@ public final class Openings {
     private final Requests requests;
     private final Views views;
     private final Runnable beforeAsking;
-    private final Runnable probeEarly;
+    private final Connection connection;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
     private boolean downloading;
     private long downloadBeganMicros;
 
-    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking, Runnable probeEarly) {
+    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking, Connection connection) {
         this.loop = loop;
         this.requests = requests;
         this.views = views;
         this.beforeAsking = beforeAsking;
-        this.probeEarly = probeEarly;
+        this.connection = connection;
         views.askAboutOpens(() ->
                 waiting.stream().anyMatch(opening -> opening.distinct.stream().allMatch(views::hasReceived)));
     }
@@ -77,12 +79,17 @@ public final class Openings {
         return !askedFor.isEmpty();
     }
 
-    public void open(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
-        var opening = new Opening(names, create, timeoutMicros, result);
+    public void open(
+            List<String> names,
+            KeyRanges ranges,
+            boolean create,
+            long timeoutMicros,
+            CompletableFuture<List<Share>> result) {
+        var opening = new Opening(names, ranges, create, timeoutMicros, result);
         waiting.add(opening);
         if (opening.awaitsFreshView) {
             // Only a probe that the clock puts after the call will do.
-            loop.schedule(1, probeEarly);
+            loop.schedule(1, connection::probeEarly);
         }
         advance(opening);
     }
@@ -145,6 +152,11 @@ public final class Openings {
         }
     }
 
+    /** Hears that shares may be within reach again. */
+    void onPulse() {
+        waiting.forEach(this::askForMoreRanges);
+    }
+
     /** Asks for the shares that the new session's greeting had no room for, and those that were just joining. */
     public void onWelcome() {
         // Requests are repeated in the new session, so their answers are late enough for every call that waits.
@@ -173,7 +185,9 @@ public final class Openings {
     }
 
     private void advance(Opening opening) {
-        List<Share> shares = opening.awaitsFreshView ? null : views.handOut(opening.names);
+        boolean isReady = !opening.awaitsFreshView
+                && opening.distinct.stream().allMatch(name -> views.keeps(name, opening.ranges));
+        List<Share> shares = isReady ? views.handOut(opening.names, opening.ranges) : null;
         if (shares != null) {
             opening.distinct.forEach(name -> Objects.requireNonNull(views.named(name)).handedOut = true);
             opening.end();
@@ -183,15 +197,54 @@ public final class Openings {
             }
             return;
         }
+        askForMoreRanges(opening);
         List<String> lacking = opening.distinct.stream()
                 .filter(name -> views.named(name) == null && !askedFor.containsKey(name))
                 .toList();
         if (!lacking.isEmpty()) {
             // A request that outlived its call would keep shortcuts from moving the view for as long as the group is
             // down.
-            ask(lacking, opening.create, problem -> fail(opening, toException(problem, lacking, opening.create)))
+            ask(
+                            lacking,
+                            opening.ranges,
+                            opening.create,
+                            problem -> fail(opening, toException(problem, lacking, opening.create)))
                     .retryOnlyWhile(() -> waiting.contains(opening) && !opening.result.isDone());
         }
+    }
+
+    /** Asks for a new copy of each share that lacks some of the call's ranges. */
+    private void askForMoreRanges(Opening opening) {
+        for (String name : opening.distinct) {
+            LiveShare share = views.named(name);
+            if (share != null
+                    && !share.ranges.covers(opening.ranges)
+                    && share.standing == Standing.CURRENT
+                    && !share.mayChangeRanges()
+                    && !connection.isUnavailable(share.handle.id())) {
+                askToReplace(share, opening);
+            }
+        }
+    }
+
+    private void askToReplace(LiveShare share, Opening opening) {
+        KeyRanges wanted = waiting.stream()
+                .filter(other -> other.distinct.contains(share.name))
+                .map(other -> other.ranges)
+                .reduce(views.withRangesInUse(share, opening.ranges), KeyRanges::union);
+        // The old copy must stay current until the new one is whole.
+        views.narrowings.set(share.name, wanted.union(share.ranges));
+        Consumer<Problem> onFailure = problem -> {
+            if (share.standing == Standing.ADRIFT) {
+                onLeftAdrift(List.of(share), problem);
+            }
+            views.narrowings.set(share.name, share.ranges);
+            if (!Requests.isPassing(problem)) {
+                fail(opening, Problems.toException(problem));
+            }
+        };
+        reopen(List.of(share), emptied -> 0, back -> views.replace(back, wanted), onFailure)
+                .retryOnlyWhile(() -> waiting.contains(opening) && !connection.isUnavailable(share.handle.id()));
     }
 
     /**
@@ -258,12 +311,13 @@ public final class Openings {
         return views.named(share.handle.name()) != null;
     }
 
-    private Requests.Request ask(List<String> names, boolean create, Consumer<Problem> onFailure) {
+    private Requests.Request ask(List<String> names, KeyRanges ranges, boolean create, Consumer<Problem> onFailure) {
+        names.forEach(name -> views.narrowings.set(name, ranges));
         beforeAsking.run();
         Requests.Request request = requests.send(
                 number -> new ToGateway.Open(number, names, create),
                 ToProcess.Opened.class,
-                opened -> onOpened(names, opened),
+                opened -> onOpened(names, ranges, opened),
                 problem -> {
                     names.forEach(askedFor::remove);
                     onFailure.accept(problem);
@@ -273,14 +327,14 @@ public final class Openings {
         return request;
     }
 
-    private void onOpened(List<String> names, ToProcess.Opened opened) {
+    private void onOpened(List<String> names, KeyRanges ranges, ToProcess.Opened opened) {
         List<Integer> ids = opened.shares();
         names.forEach(askedFor::remove);
         ByteReader.require(
                 ids.size() == names.size() && opened.generations().size() == names.size(),
                 "other shares are opened than were asked for");
         for (int i = 0; i < ids.size(); i++) {
-            views.join(ids.get(i), names.get(i), opened.generations().get(i));
+            views.join(ids.get(i), names.get(i), opened.generations().get(i), ranges);
         }
         dropUnwanted(names);
     }
@@ -298,6 +352,8 @@ public final class Openings {
                     && !share.handedOut
                     && waiting.stream().noneMatch(opening -> opening.distinct.contains(name))) {
                 views.drop(share);
+            } else if (share == null && !askedFor.containsKey(name)) {
+                views.narrowings.set(name, KeyRanges.ALL);
             }
         }
     }
@@ -321,6 +377,7 @@ public final class Openings {
     private final class Opening {
         final List<String> names;
         final Set<String> distinct;
+        final KeyRanges ranges;
         final boolean create;
         final CompletableFuture<List<Share>> result;
         final Moment began = Moment.now(loop);
@@ -338,8 +395,14 @@ public final class Openings {
         private boolean hasLostItsCopy;
         private Timer deadline;
 
-        Opening(List<String> names, boolean create, long timeoutMicros, CompletableFuture<List<Share>> result) {
+        Opening(
+                List<String> names,
+                KeyRanges ranges,
+                boolean create,
+                long timeoutMicros,
+                CompletableFuture<List<Share>> result) {
             this.names = names;
+            this.ranges = ranges;
             this.distinct = new LinkedHashSet<>(names);
             this.create = create;
             awaitsFreshView =

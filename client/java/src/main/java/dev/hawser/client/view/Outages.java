@@ -53,12 +53,14 @@ public final class Outages {
             LOG.info("{} can be reached again.", namesOf(back));
             openings.askBack(back);
         }
+        openings.onPulse();
     }
 
     /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
     private void setAsideLostShares() {
+        // Like a close, this must not cross the answer to a request for other ranges.
         List<LiveShare> lost = views.shares().stream()
-                .filter(share -> share.standing == Standing.CURRENT && isOutOfReach(share))
+                .filter(share -> share.standing == Standing.CURRENT && !share.askedBack && isOutOfReach(share))
                 .toList();
         if (!lost.isEmpty() && (openings.isAsking() || !views.shares().stream().allMatch(this::isOutOfReach))) {
             LOG.info("{} leave the view until their group can be reached again.", namesOf(lost));

@@ -2,6 +2,9 @@ package dev.hawser.client.view;
 
 import dev.hawser.Share;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.keys.KeyRanges;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One stay of a share in the process, from its first opening until its last user closes it or it is deleted. Opening it again after that
@@ -14,8 +17,8 @@ public final class ShareHandle {
     private volatile int movedTo;
     private boolean isRemote;
 
-    /** How many {@link CountedShare}s are open. Guarded by the lock of {@link Views}. */
-    long users;
+    /** The ranges of each {@link CountedShare} that is open. Guarded by the lock of {@link Views}. */
+    final List<KeyRanges> users = new ArrayList<>(0);
 
     ShareHandle(int id, ShareIdentity identity) {
         this.id = id;

@@ -6,6 +6,7 @@ import dev.hawser.Share;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.LiveShare.Standing;
@@ -13,6 +14,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
@@ -60,6 +62,7 @@ public final class Views {
     private final Map<String, LiveShare> byName = new HashMap<>();
     private final Doubts doubts = new Doubts();
     private final Downloads downloads;
+    final Narrowings narrowings;
     private List<Integer> resumed = List.of();
 
     private final List<LiveShare> staging = new ArrayList<>();
@@ -93,6 +96,7 @@ public final class Views {
         this.inbox = inbox;
         this.listener = listener;
         downloads = new Downloads(loop);
+        narrowings = new Narrowings(connection);
         freshAt = Moment.now(loop);
         latest = View.empty(loop);
     }
@@ -150,7 +154,8 @@ public final class Views {
         return byId.isEmpty();
     }
 
-    public void onWelcome() {
+    public void onWelcome(int version) {
+        narrowings.onWelcome(version);
         for (int id : resumed) {
             if (!byId.containsKey(id)) {
                 connection.send(new ToGateway.Close(id));
@@ -171,9 +176,17 @@ public final class Views {
         clearFrame();
     }
 
-    void onSection(Section section) {
-        LiveShare share = forSections.get(section.share());
+    void onSection(Section sent) {
+        LiveShare share = forSections.get(sent.share());
         if (share == null || share.standing == Standing.ADRIFT || share.standing == Standing.ASIDE) {
+            return;
+        }
+        Section section = sent.within(share.ranges);
+        if (section.kind() == Section.Kind.ENTRIES && section.data().length() == 0) {
+            return;
+        } else if (section.kind() == Section.Kind.RESUMED_COPY
+                && downloads.forgetUnlessOf(section.share(), share.ranges)) {
+            connection.reconnect("it resumes a download of other ranges than are wanted now");
             return;
         }
         if (!share.isStaging()) {
@@ -197,7 +210,7 @@ public final class Views {
         if (share == null || !share.isStaging()) {
             return null;
         }
-        downloads.keep(point, share.staged());
+        downloads.keep(point, share.ranges, share.staged());
         return share.name;
     }
 
@@ -233,6 +246,9 @@ public final class Views {
             unpublished.add(share);
             if (stagedCatchUp) {
                 downloads.forget(share.handle.id());
+                if (!share.askedBack) {
+                    narrowings.set(share.name, share.ranges);
+                }
             }
         }
         if ((doubtsChanged && doubts.recount(byId.values())) || stagedCatchUp) {
@@ -385,8 +401,9 @@ public final class Views {
     }
 
     /** Expects a copy of a share that is not open in the next frame. */
-    void join(int id, String name, long generation) {
+    void join(int id, String name, long generation, KeyRanges ranges) {
         var share = new LiveShare(new ShareHandle(id, new ShareIdentity(name, generation)), loop.nowMicros(), helper);
+        share.ranges = ranges;
         byId.put(id, share);
         forSections.put(id, share);
         byName.put(name, share);
@@ -396,6 +413,13 @@ public final class Views {
     /** Expects a new copy of a share that was adrift in the next frame. */
     void rejoinAfresh(LiveShare share) {
         share.standing = Standing.REJOINING;
+        expectCopyOf(share);
+    }
+
+    /** Expects a copy of other ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */
+    void replace(LiveShare share, KeyRanges ranges) {
+        share.ranges = ranges;
+        share.standing = share.standing == Standing.CURRENT ? Standing.CURRENT : Standing.REJOINING;
         expectCopyOf(share);
     }
 
@@ -447,27 +471,44 @@ public final class Views {
 
     void sendClose(LiveShare share) {
         connection.send(new ToGateway.Close(share.handle.id()));
+        narrowings.set(share.name, KeyRanges.ALL);
     }
 
     /**
      * Gives out a hold on each of the shares, or returns null if the view lacks one. The lock keeps the last user of a
      * share from closing it between the look and the count.
      */
-    public synchronized @Nullable List<Share> handOut(List<String> names) {
+    public synchronized @Nullable List<Share> handOut(List<String> names, KeyRanges ranges) {
         if (!names.stream().allMatch(latest::holds)) {
             return null;
         }
         List<Share> shares = new ArrayList<>();
         for (String name : names) {
             ShareHandle handle = latest.handle(name);
-            handle.users++;
-            shares.add(new CountedShare(handle.identity(), () -> release(handle)));
+            handle.users.add(ranges);
+            shares.add(new CountedShare(handle.identity(), () -> release(handle, ranges)));
         }
         return List.copyOf(shares);
     }
 
-    private void release(ShareHandle handle) {
-        if (hideIfLastUser(handle)) {
+    /** Tells whether the view has the ranges of a share, and no copy that lacks them is about to follow. */
+    boolean keeps(String name, KeyRanges ranges) {
+        LiveShare share = byName.get(name);
+        ShareCopy shown = latest.find(name);
+        return share != null
+                && shown != null
+                && shown.ranges().covers(ranges)
+                && share.ranges.covers(ranges)
+                && !share.mayChangeRanges();
+    }
+
+    /** Adds the ranges of the share's holds to others. */
+    synchronized KeyRanges withRangesInUse(LiveShare share, KeyRanges others) {
+        return share.handle.users.stream().reduce(others, KeyRanges::union);
+    }
+
+    private void release(ShareHandle handle, KeyRanges ranges) {
+        if (hideIfLastUser(handle, ranges)) {
             inbox.post(() -> {
                 LiveShare share = byId.get(handle.id());
                 if (share != null && share.handle.isClosed()) {
@@ -478,8 +519,9 @@ public final class Views {
         }
     }
 
-    private synchronized boolean hideIfLastUser(ShareHandle handle) {
-        return --handle.users == 0 && hide(handle);
+    private synchronized boolean hideIfLastUser(ShareHandle handle, KeyRanges ranges) {
+        handle.users.remove(ranges);
+        return handle.users.isEmpty() && hide(handle);
     }
 
     private synchronized boolean hide(ShareHandle handle) {

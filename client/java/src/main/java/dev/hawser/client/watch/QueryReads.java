@@ -57,6 +57,8 @@ record QueryReads(
             return true;
         }
         ShareWriter earlier = reads.readsOn(before);
-        return earlier.firstChangedRead(after) != null || earlier.hasOtherDoubtsIn(after);
+        return earlier.firstChangedRead(after) != null
+                || earlier.hasOtherDoubtsIn(after)
+                || earlier.hasOtherRangesIn(after);
     }
 }

@@ -3,6 +3,10 @@ package dev.hawser.kernel.wire;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyRanges;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.objects.LogEntry;
+import org.jspecify.annotations.Nullable;
 
 /** A piece of a frame that concerns one share. A share's sections are applied in the order that they come. */
 public record Section(int share, Kind kind, Slice data) {
@@ -19,6 +23,49 @@ public record Section(int share, Kind kind, Slice data) {
     }
 
     private static final Kind[] KINDS = Kind.values();
+
+    /** Leaves out the changes to other keys, and the entries that have no others. */
+    public Section within(KeyRanges ranges) {
+        if (ranges.isAll()) {
+            return this;
+        }
+        var out = new ByteWriter();
+        var cursor = new ChangeCursor();
+        if (kind != Kind.ENTRIES) {
+            copyChanges(data, ranges, cursor, out);
+        }
+        for (ByteReader in = data.reader(); kind == Kind.ENTRIES && in.hasMore(); ) {
+            int start = in.position();
+            LogEntry.readTime(in);
+            int headEnd = in.position();
+            Slice changes = in.readSlice();
+            int keptBytes = copyChanges(changes, ranges, cursor, null);
+            if (keptBytes > 0) {
+                copyChanges(
+                        changes,
+                        ranges,
+                        cursor,
+                        out.writeRaw(data.array(), start, headEnd - start).writeVarint(keptBytes));
+            }
+        }
+        return new Section(share, kind, out.toSlice());
+    }
+
+    /** Returns the size of the changes that lie in the ranges. Without a writer it only measures them. */
+    private static int copyChanges(Slice changes, KeyRanges ranges, ChangeCursor change, @Nullable ByteWriter out) {
+        int bytes = 0;
+        int end = changes.offset() + changes.length();
+        for (int at = changes.offset(); at < end; at = change.end()) {
+            change.moveTo(changes.array(), at, end);
+            if (ranges.contains(changes.array(), change.keyStart(), change.keyEnd())) {
+                bytes += change.end() - at;
+                if (out != null) {
+                    out.writeRaw(changes.array(), at, change.end() - at);
+                }
+            }
+        }
+        return bytes;
+    }
 
     public void write(ByteWriter out) {
         out.writeVarint(share).writeEnum(kind).writeSlice(data);

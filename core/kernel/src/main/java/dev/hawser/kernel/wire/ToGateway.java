@@ -8,6 +8,7 @@ import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -144,6 +145,19 @@ public sealed interface ToGateway extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(121).writeString(share).writeLong(token).writeBoolean(ends);
+        }
+    }
+
+    /**
+     * Lets frames leave out the other keys of whichever share has the name, from now on. An empty list asks for all keys again. It gets no
+     * answer, and the gateway may send more all the same.
+     */
+    record Narrow(String share, List<KeyRange> ranges) implements ToGateway {
+        public static final int FIRST_VERSION = 8;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(92).writeString(share).writeList(ranges, KeyRange::write);
         }
     }
 
@@ -580,6 +594,7 @@ public sealed interface ToGateway extends Message {
             case 120 -> readHelloWithVersions(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 121 -> new KeepLease(in.readString(), in.readLong(), in.readBoolean());
+            case 92 -> new Narrow(in.readString(), in.readList(KeyRange::read));
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(readAttempt.apply(in));

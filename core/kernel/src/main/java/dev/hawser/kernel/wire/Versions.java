@@ -6,7 +6,7 @@ package dev.hawser.kernel.wire;
  */
 public record Versions(int oldest, int newest) {
     /** Of the messages between a process and a gateway. */
-    public static final Versions CLIENT = new Versions(7, 7);
+    public static final Versions CLIENT = new Versions(7, 8);
 
     /** Of the messages between servers, and of their data folders. */
     public static final Versions CLUSTER = new Versions(8, 8);

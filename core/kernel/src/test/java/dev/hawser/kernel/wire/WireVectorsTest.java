@@ -152,6 +152,7 @@ class WireVectorsTest {
         messages.put("overloaded", new ToGateway.Overloaded());
         messages.put("mayFallSilent", new ToGateway.MayFallSilent(70_000));
         messages.put("keepLease", new ToGateway.KeepLease("yard", -42, true));
+        messages.put("narrow", new ToGateway.Narrow("yard", List.of(new KeyRange(Key.of("a"), Key.of("b")))));
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));

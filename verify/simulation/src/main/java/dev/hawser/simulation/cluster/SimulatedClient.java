@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.Range;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.client.ClientSettings;
@@ -90,6 +91,14 @@ public final class SimulatedClient {
             open.addAll(names);
             return shares;
         });
+    }
+
+    /** Opens some ranges of a share, or all of it if none is given. The caller closes the handle. */
+    public CompletableFuture<Share> open(String name, List<Range> ranges) {
+        CompletableFuture<Share> opened = ranges.isEmpty()
+                ? hawser.openAsync(List.of(name)).thenApply(shares -> shares.get(0))
+                : hawser.openAsync(name, ranges.get(0), ranges.stream().skip(1).toArray(Range[]::new));
+        return opened.thenApply(share -> handles.merge(name, share, (earlier, later) -> later));
     }
 
     /** Finds a share without opening it. */

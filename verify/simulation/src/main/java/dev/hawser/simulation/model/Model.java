@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Collects what was done to the subjects and seen of them, and checks it all once every outcome is known. */
@@ -75,8 +76,17 @@ public final class Model {
     }
 
     public void viewed(String process, Subject<?> subject, long time, String contents) {
+        viewed(process, subject, state -> state, time, contents);
+    }
+
+    /** Takes a look at only a part of the subject. */
+    @SuppressWarnings("unchecked") // A subject's versions have its type of state.
+    public <S> void viewed(String process, Subject<S> subject, Function<S, Object> part, long time, String contents) {
         checks.add(() -> expect(
-                subject, time, of(subject).at(time).toString().equals(contents), () -> process + " saw " + contents));
+                subject,
+                time,
+                part.apply((S) of(subject).at(time)).toString().equals(contents),
+                () -> process + " saw " + contents));
     }
 
     /** Throws at the first difference between what happened and what the plain collections do. */

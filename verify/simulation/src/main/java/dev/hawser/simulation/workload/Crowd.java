@@ -8,18 +8,26 @@ import java.util.List;
 
 /** The applications of a run. */
 public final class Crowd {
+    private static final int RANGE_READERS = 2;
+
     private final SimulatedCluster cluster;
     private final Audit audit;
     private final Mix mix;
     private final Dice dice;
     private final List<Application> applications = new ArrayList<>();
     private final List<SimulatedClient> ofDrawnConnections = new ArrayList<>();
+    private final List<SimulatedClient> rangeReaders = new ArrayList<>();
 
     public Crowd(SimulatedCluster cluster, Audit audit, Mix mix, Dice dice) {
         this.cluster = cluster;
         this.audit = audit;
         this.mix = mix;
         this.dice = dice;
+        while (cluster.hasRangeReaders() && rangeReaders.size() < RANGE_READERS) {
+            SimulatedClient client = cluster.newClientOfAnyTuning(dice.oneOf(0, 50, 2_000));
+            rangeReaders.add(client);
+            new RangeReader(audit, mix, client, dice.fork()).start();
+        }
     }
 
     /** Starts one more application. */
@@ -45,6 +53,7 @@ public final class Crowd {
 
     public void stop() {
         applications.forEach(Application::stop);
+        rangeReaders.forEach(client -> client.process().kill());
         ofDrawnConnections.forEach(client -> client.process().kill());
     }
 }

@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedProcess;
 import java.util.List;
@@ -23,7 +24,7 @@ class OtherReleaseTest {
     @ParameterizedTest
     @ValueSource(ints = {-1, 1})
     void itIsToldBothVersionsAndNobodyElseNotices(int distance) {
-        int version = ToGateway.VERSION + distance;
+        int version = (distance < 0 ? Versions.CLIENT.oldest() : Versions.CLIENT.newest()) + distance;
         crowd.repeat("work", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
         story.passMillis(200);
 
@@ -33,7 +34,7 @@ class OtherReleaseTest {
 
         assertThat(answer).isInstanceOfSatisfying(ToProcess.Goodbye.class, goodbye -> {
             assertThat(goodbye.problem().code()).isEqualTo(Problem.Code.WRONG_VERSION);
-            assertThat(goodbye.problem().text()).contains("version " + version, "gateway version " + ToGateway.VERSION);
+            assertThat(goodbye.problem().text()).contains("version " + version, "gateway " + Versions.CLIENT);
         });
         assertThat(crowd.longestWaitMillis()).isLessThan(100);
     }

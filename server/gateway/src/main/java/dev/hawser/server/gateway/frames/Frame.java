@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,13 +158,13 @@ final class Frame {
     }
 
     /** Writes the next part, and tells whether that was the last. */
-    boolean writePart(Outlet outlet, long mostFoldBytes) {
+    boolean writePart(Outlet outlet, IntFunction<KeyRanges> rangesOf, long mostFoldBytes) {
         int partBytes = outlet.partBytes();
         outlet.expect((int) Math.min(tailBytes, partBytes) + END_BYTES);
         var room = new Piece.Room(partBytes, mostFoldBytes);
         while (!isEmpty() && room.bytes > 0 && room.work > 0) {
             boolean isInFragments = unsent != null;
-            Section section = unsent != null ? unsent : nextSection(room, outlet);
+            Section section = unsent != null ? unsent : nextSection(room, outlet, rangesOf);
             if (section != null) {
                 room.bytes -= send(section, partBytes, outlet) + SECTION_OVERHEAD_BYTES;
             }
@@ -199,7 +201,7 @@ final class Frame {
         }
     }
 
-    private @Nullable Section nextSection(Piece.Room room, Outlet outlet) {
+    private @Nullable Section nextSection(Piece.Room room, Outlet outlet, IntFunction<KeyRanges> rangesOf) {
         Piece piece = pieces.element();
         // The first part goes as entries even on a slow link. That keeps the link busy, and so shows when it has become
         // fast again.
@@ -209,7 +211,7 @@ final class Frame {
             tail.tryFolding();
             bulky = true;
         }
-        Section section = piece.next(room);
+        Section section = piece.nextWithin(rangesOf.apply(piece.share()), room);
         if (section != null && piece instanceof NetChangePiece copy) {
             notePoint(copy, section);
         }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +125,14 @@ public final class FrameStream {
             movedCopies.add(shares, Collections.nCopies(shares.size(), Capture.NO_COPY));
         }
         joins.add(request, shares, views);
+    }
+
+    /** Has each section from now on leave out all but the ranges that the function then gives for its share's name. */
+    public void narrowBy(Function<String, KeyRanges> ranges) {
+        writer.narrowBy(id -> {
+            OpenShare share = share(id);
+            return share == null ? KeyRanges.ALL : ranges.apply(share.entry().name());
+        });
     }
 
     /** Tells whether any share has joined. Those that an open waits for do not count. */

@@ -1,9 +1,11 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Outlet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a session's frame a part at a time, as its link takes them and the lane's other sessions leave time. */
@@ -19,6 +21,7 @@ final class FrameWriter {
     private @Nullable Frame underWay;
     private long beganMicros;
     private boolean stepPosted;
+    private IntFunction<KeyRanges> rangesOf = share -> KeyRanges.ALL;
 
     /** The two parts of the frame's fold: what its last claim has told of, and what has been built since. */
     private long claimedFoldBytes;
@@ -31,6 +34,10 @@ final class FrameWriter {
         this.outlet = outlet;
         this.onPartWritten = onPartWritten;
         this.onWritten = onWritten;
+    }
+
+    void narrowBy(IntFunction<KeyRanges> ranges) {
+        rangesOf = ranges;
     }
 
     boolean isUnderWay() {
@@ -100,7 +107,8 @@ final class FrameWriter {
         int partsLeft = outlet.partsPerPass();
         do {
             outlet.beginPart();
-            boolean isWritten = frame.writePart(outlet, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
+            boolean isWritten =
+                    frame.writePart(outlet, rangesOf, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
             countFold();
             if (isWritten) {
                 underWay = null;

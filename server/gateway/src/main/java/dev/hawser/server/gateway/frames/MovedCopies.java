@@ -37,7 +37,8 @@ final class MovedCopies {
     void add(List<OpenShare> shares, List<Long> views) {
         bookmarks.doubtAll();
         for (int i = 0; i < shares.size(); i++) {
-            oldViews.put(shares.get(i).id(), views.get(i));
+            // A process that asks for a new copy may still have attempts under way that have read its old one.
+            oldViews.merge(shares.get(i).id(), views.get(i), (earlier, view) -> view == 0 ? earlier : view);
             unsent.add(shares.get(i).id());
             bookmarks.questionFormerGroupsOf(shares.get(i));
         }

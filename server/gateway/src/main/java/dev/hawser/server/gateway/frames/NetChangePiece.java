@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.ResumePoint;
@@ -34,9 +35,11 @@ final class NetChangePiece implements Piece {
     /** Whether the process has each key exactly as of its view, so that patches and adds can be sent as they are. */
     private final boolean isExact;
 
-    private final Cursor<Boolean> deletes;
-    private final ObjectTable.Walk objects;
+    private final Tree<Boolean> allDeletes;
+    private final ObjectTable allObjects;
     private final FoldedChanges later;
+    private Cursor<Boolean> deletes;
+    private ObjectTable.Walk objects;
     private boolean hasDeletes;
     private boolean hasObjects;
     private long baseKeysLeft;
@@ -49,12 +52,18 @@ final class NetChangePiece implements Piece {
         this.kind = kind;
         this.start = start;
         this.isExact = kind == Section.Kind.NET_CHANGE;
-        this.deletes = deletes.scan(KeyRange.ALL);
-        this.objects = objects.scan(KeyRange.ALL);
+        this.allDeletes = deletes;
+        this.allObjects = objects;
         this.later = later;
-        hasDeletes = this.deletes.next();
-        hasObjects = this.objects.next();
         baseKeysLeft = objects.size();
+        walk(KeyRange.ALL);
+    }
+
+    private void walk(KeyRange keys) {
+        deletes = allDeletes.scan(keys);
+        objects = allObjects.scan(keys);
+        hasDeletes = deletes.next();
+        hasObjects = objects.next();
     }
 
     static NetChangePiece freshCopy(int share, ShareCopy base, Entries later) {
@@ -101,6 +110,22 @@ final class NetChangePiece implements Piece {
         var section = new Section(share(), kind, changes.toSlice());
         kind = Section.Kind.NET_CHANGE;
         return section;
+    }
+
+    @Override
+    public void skipToAnyOf(KeyRanges ranges, Room room) {
+        Key next = later.fold(room) ? nextKey() : null;
+        if (next == null || ranges.firstOutside(next) == null) {
+            return;
+        }
+        Key wanted = ranges.ceiling(next);
+        for (Key first = later.firstKey(); first != null && first.compareTo(wanted) < 0; first = later.firstKey()) {
+            if (--room.work < 0) {
+                return;
+            }
+            later.takeFirst();
+        }
+        walk(new KeyRange(wanted, END));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.wire.Section;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,25 @@ interface Piece {
     @Nullable
     Section next(Room room);
 
+    /** Does the same for a process that wants only some keys, and also returns null if a section has nothing for that. */
+    default @Nullable Section nextWithin(KeyRanges ranges, Room room) {
+        if (ranges.isAll()) {
+            return next(room);
+        }
+        skipToAnyOf(ranges, room);
+        Section whole = room.work > 0 ? next(room) : null;
+        if (whole == null) {
+            return null;
+        }
+        room.work -= whole.data().length() / Room.FILTERED_BYTES_PER_WORK;
+        Section section = whole.within(ranges);
+        boolean replacesCopy = section.kind() == Section.Kind.FRESH_COPY || section.kind() == Section.Kind.RESUMED_COPY;
+        return replacesCopy || section.data().length() > 0 ? section : null;
+    }
+
+    /** Passes over the keys before the next of the ranges, if it can do that without looking at each. */
+    default void skipToAnyOf(KeyRanges ranges, Room room) {}
+
     boolean isDone();
 
     /** Returns about how much of the heap it takes, apart from the window that it was made of. */
@@ -24,6 +44,8 @@ interface Piece {
     final class Room {
         /** The unit is to look at one key of a base. All of it takes about a millisecond. */
         private static final int WORK_PER_PART = 8_192;
+
+        private static final int FILTERED_BYTES_PER_WORK = 64;
 
         int bytes;
         int work = WORK_PER_PART;

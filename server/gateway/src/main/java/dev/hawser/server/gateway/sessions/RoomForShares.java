@@ -10,7 +10,7 @@ final class RoomForShares {
     static final String LACKING = "the gateway has no memory left for more open shares of this identity";
 
     private static final int FREE_SHARES = 64;
-    private static final long BYTES_PER_SHARE = 144;
+    static final long BYTES_PER_SHARE = 144;
 
     private final MemoryBudget budget;
     private final Object holder;
@@ -19,6 +19,11 @@ final class RoomForShares {
     RoomForShares(MemoryBudget budget, Object holder) {
         this.budget = budget;
         this.holder = holder;
+    }
+
+    /** Returns a second count against the same identity. */
+    RoomForShares another() {
+        return new RoomForShares(budget, holder);
     }
 
     /** Takes room for so many shares in all, and tells whether there was enough. */

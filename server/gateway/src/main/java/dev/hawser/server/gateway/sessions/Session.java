@@ -48,6 +48,7 @@ final class Session implements Caller, Fetches.Reader {
     private final Committer committer;
     private final TurnTaker turnTaker;
     private final RoomForShares room;
+    private final Narrowings narrowings;
     private final Requests requests;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
@@ -81,6 +82,7 @@ final class Session implements Caller, Fetches.Reader {
         this.address = address;
         this.identity = identity;
         this.room = room;
+        this.narrowings = new Narrowings(room.another());
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
@@ -152,6 +154,9 @@ final class Session implements Caller, Fetches.Reader {
         } else if (message instanceof ToGateway.Close close) {
             frames.closeShare(close.share());
             referrals.onSharesChanged();
+        } else if (message instanceof ToGateway.Narrow narrow) {
+            narrowings.take(narrow, bytes);
+            frames.narrowBy(narrowings::of);
         } else if (message instanceof ToGateway.SetAside aside) {
             frames.setAside(aside.shares());
         } else if (message instanceof ToGateway.KeepLease keep) {
@@ -338,6 +343,7 @@ final class Session implements Caller, Fetches.Reader {
         referrals.close();
         frames.close();
         room.giveBack();
+        narrowings.close();
         services.turns().endAll(turnTaker);
     }
 

@@ -1,0 +1,74 @@
+package dev.hawser.client.collections;
+
+import dev.hawser.Range;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyType;
+import dev.hawser.kernel.values.LeaseNote;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the ranges that an application opens into stored keys. */
+public final class Ranges {
+    private static final int MAX_RANGES = 1_000;
+
+    private Ranges() {}
+
+    /** The notes of leases always come too, so that a lease works on any entry that is open. */
+    public static KeyRanges keysOf(List<Range> ranges) {
+        if (ranges.isEmpty() || ranges.size() > MAX_RANGES) {
+            throw new IllegalArgumentException("Name 1 to " + MAX_RANGES + " ranges, not " + ranges.size() + ".");
+        }
+        List<KeyRange> keys = new ArrayList<>(List.of(LeaseNote.KEYS));
+        for (Range range : ranges) {
+            List<Key> bounds = boundsOf(range);
+            for (int i = 0; i < bounds.size(); i += 2) {
+                if (!bounds.get(i).equals(bounds.get(i + 1))) {
+                    keys.add(new KeyRange(bounds.get(i), bounds.get(i + 1)));
+                }
+            }
+        }
+        return KeyRanges.of(keys);
+    }
+
+    /**
+     * Returns starts and ends in turn. Whatever else has the name stays in, and is usually nothing. So bounds of the wrong type bring the
+     * keys that show the mistake, and the collection does not look empty.
+     */
+    private static List<Key> boundsOf(Range range) {
+        KeyRange namesakes =
+                CollectionKey.of(range.collection(), CollectionKind.STRING_MAP).namesakes();
+        List<Key> bounds = new ArrayList<>(List.of(namesakes.from()));
+        Object bound = range.from() != null ? range.from() : range.to();
+        if (bound != null) {
+            KeyType type = classOf(bound).stored();
+            if (range.to() != null && classOf(range.to()).stored() != type) {
+                throw new IllegalArgumentException("The bounds of " + range + " must be of one type.");
+            }
+            for (CollectionKind kind : List.of(CollectionKind.mapOf(type), CollectionKind.setOf(type))) {
+                CollectionKey keys = CollectionKey.of(range.collection(), kind);
+                Key from = range.from() == null
+                        ? keys.prefix()
+                        : classOf(range.from()).store(keys, range.from());
+                Key to = range.to() == null
+                        ? keys.range().to()
+                        : classOf(range.to()).store(keys, range.to());
+                if (from.compareTo(to) > 0) {
+                    throw new IllegalArgumentException(range + " ends before it starts.");
+                }
+                bounds.addAll(List.of(keys.prefix(), from, to, keys.range().to()));
+            }
+        }
+        bounds.add(namesakes.to());
+        return bounds;
+    }
+
+    @SuppressWarnings("unchecked") // It is only given that key.
+    private static KeyClass<Object> classOf(Object key) {
+        Class<?> type = key instanceof Enum<?> constant ? constant.getDeclaringClass() : key.getClass();
+        return (KeyClass<Object>) KeyClass.of(type);
+    }
+}

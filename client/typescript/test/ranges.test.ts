@@ -1,0 +1,79 @@
+import { expect, test, vi } from 'vitest';
+import { MappingError, RangeNotOpenError } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+const cluster = useCluster('plain');
+const rows = (from: number, to: number) => ({ ranges: [{ collection: 'slots', from, to }] });
+
+/** Makes a share with 1,000 slots of 1 KB. */
+async function yard(name: string) {
+  const office = await cluster.connect();
+  const slots = (await office.create(name)).map<string>('slots', 'integer');
+  const fill = (letter: string) =>
+    office.transact((tx) => {
+      for (let key = 0; key < 1000; key++) slots.put(tx, key, letter.repeat(1000));
+    });
+  await fill('a');
+  return { slots, fill };
+}
+
+test('only the range is downloaded and kept up to date, also in the next session', async () => {
+  const { slots, fill } = await yard('ranges/live');
+  const [page, proxy] = await cluster.connectByProxy();
+  await page.open('ranges/live', rows(500, 510));
+  const letters = () =>
+    [...slots.scan(page.snapshot(), { from: 500, to: 510 }).values()].map((text) => text[0]).join('');
+  expect(letters()).toBe('a'.repeat(10));
+
+  proxy.cut();
+  proxy.heal();
+  await page.transact((tx) => slots.delete(tx, 503));
+  expect(letters()).toBe('a'.repeat(9));
+  await fill('b');
+
+  await vi.waitFor(() => expect(letters()).toBe('b'.repeat(10)), 30_000);
+  expect(proxy.bytes.toProcess).toBeLessThan(100_000);
+});
+
+test('whatever reaches outside it throws', async () => {
+  const { slots } = await yard('ranges/outside');
+  const page = await cluster.connect();
+  const share = await page.open('ranges/outside', { ranges: [...rows(10, 20).ranges, { collection: 'visits' }] });
+  await page.transact((tx) => share.counter('visits').add(tx, 1));
+  const now = page.snapshot();
+
+  expect([...slots.scan(now, { from: 18, limit: 2 }).keys(), share.counter('visits').get(now)]).toEqual([18, 19, 1]);
+  expect(slots.isPending(now, 10)).toBe(false);
+  expect(() => slots.get(now, 20)).toThrow(/slots\/20 lies outside/);
+  expect(() => slots.scan(now, { from: 18, limit: 3 })).toThrow(RangeNotOpenError);
+  expect(() => slots.size(now)).toThrow(RangeNotOpenError);
+  await expect(page.transact((tx) => share.counter('other').get(tx))).rejects.toThrow(RangeNotOpenError);
+  await expect(page.transact((tx) => slots.delete(tx, 9))).rejects.toThrow(RangeNotOpenError);
+  expect(await page.fetch((context) => slots.has(context, 9))).toBe(true);
+});
+
+test('bounds of the wrong type do not make the map look empty', async () => {
+  await yard('ranges/types');
+  const page = await cluster.connect();
+  const share = await page.open('ranges/types', { ranges: [{ collection: 'slots', from: '1', to: '2' }] });
+
+  expect(() => share.map('slots').get(page.snapshot(), '10')).toThrow(MappingError);
+  await expect(page.open('ranges/types', rows(2, 1))).rejects.toThrow(/ends before it starts/);
+});
+
+test('the copy follows its handles, and a watcher hears of no deletion', async () => {
+  const { slots } = await yard('ranges/handles');
+  const page = await cluster.connect();
+  const changed: number[] = [];
+  page.watch((_, changes) => void changed.push(...slots.changedKeys(changes)));
+
+  const [first] = await Promise.all([page.open('ranges/handles', rows(0, 2)), page.open('ranges/handles', rows(2, 4))]);
+  expect(slots.scan(page.snapshot(), { from: 0, to: 4 }).size).toBe(4);
+  first.close();
+  await page.open('ranges/handles', rows(4, 6));
+
+  await vi.waitFor(() => expect(changed).toEqual([0, 1, 2, 3, 4, 5]));
+  expect(() => slots.get(page.snapshot(), 1)).toThrow(RangeNotOpenError);
+  await page.open('ranges/handles');
+  expect(slots.size(page.snapshot())).toBe(1000);
+});

@@ -1,0 +1,74 @@
+import dev.hawser.Hawser;
+import dev.hawser.Range;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Opens ranges of a share of 550,000 objects, and watches them. Takes the server's address and its process id. Linux only. */
+public final class Trial {
+    private static final int OBJECTS = 550_000;
+    private static final int WATCHERS = 10;
+
+    public record Box(String number, String vessel, int weightKg) {}
+
+    public static void main(String[] args) throws Exception {
+        ProcessHandle server = ProcessHandle.of(Long.parseLong(args[1])).orElseThrow();
+        try (Hawser office = Hawser.connect(args[0]); Hawser console = Hawser.connect(args[0])) {
+            SharedMap<Integer, Box> slots = office.create("yard").map("slots", Integer.class, Box.class);
+            for (int from = 0; from < OBJECTS; from += 5_000) {
+                int first = from;
+                office.run(tx -> IntStream.range(first, first + 5_000).forEach(key -> slots.overwrite(tx, key, box(key))));
+            }
+            for (int round = 0; round < 6; round++) {
+                for (int size : List.of(OBJECTS, 50_000, 1_000)) {
+                    long bytes = bytesRead();
+                    long start = System.nanoTime();
+                    open(console, size).close();
+                    System.out.printf("open %d: %.1f ms, %d KB%n", size, (System.nanoTime() - start) / 1e6, (bytesRead() - bytes) / 1000);
+                }
+            }
+            for (int round = 0; round < 8; round++) {
+                watch(args[0], round % 2 == 0 ? OBJECTS : 1_000, office, slots, server);
+            }
+        }
+    }
+
+    private static void watch(String address, int size, Hawser office, SharedMap<Integer, Box> slots, ProcessHandle server) throws Exception {
+        List<Hawser> watchers = IntStream.range(0, WATCHERS).mapToObj(i -> Hawser.connect(address)).toList();
+        watchers.forEach(watcher -> open(watcher, size));
+        long bytes = bytesRead();
+        long millis = server.info().totalCpuDuration().orElseThrow().toMillis();
+        var random = new Random();
+        for (int batch = 0; batch < 200; batch++) {
+            List<CompletableFuture<?>> commits = new ArrayList<>();
+            random.ints(200, 0, OBJECTS).forEach(key -> commits.add(office.runAsync(tx -> slots.overwrite(tx, key, box(random.nextInt(OBJECTS))))));
+            commits.forEach(CompletableFuture::join);
+        }
+        Thread.sleep(1_000);
+        System.out.printf("watch %d: server %d ms, %d KB%n", size, server.info().totalCpuDuration().orElseThrow().toMillis() - millis, (bytesRead() - bytes) / 1000);
+        for (Hawser watcher : watchers) {
+            if (!slots.scan(watcher.snapshot(), 300_000, 301_000, 1_000).equals(slots.scan(office.snapshot(), 300_000, 301_000, 1_000))) {
+                throw new AssertionError("A watcher differs from the writer.");
+            }
+            watcher.close();
+        }
+    }
+
+    private static Share open(Hawser hawser, int size) {
+        return size == OBJECTS ? hawser.open("yard") : hawser.open("yard", Range.of("slots", 300_000, 300_000 + size));
+    }
+
+    private static Box box(int number) {
+        return new Box("MSKU%07d".formatted(number), "V" + number % 40, 2_000 + number % 28_000);
+    }
+
+    private static long bytesRead() throws Exception {
+        return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(0).split(" ")[1]);
+    }
+}

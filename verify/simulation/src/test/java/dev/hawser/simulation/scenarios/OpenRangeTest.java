@@ -1,0 +1,207 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.InDoubtException;
+import dev.hawser.MappingException;
+import dev.hawser.Outcome;
+import dev.hawser.Range;
+import dev.hawser.RangeNotOpenException;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
+import dev.hawser.Transaction;
+import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A console opens a few of the 4,000 slots of a share, which have 1 KB each. */
+class OpenRangeTest {
+    private static final int SLOTS = 4_000;
+
+    private final Scenario story = new Scenario(3, 3, 2);
+    private final SimulatedClient office = story.connect();
+    private final SimulatedClient console = story.connect("share1");
+    private final SharedMap<Integer, String> slots = office.share("share0").map("slots", Integer.class, String.class);
+    private final Set<Section.Kind> kindsReceived = EnumSet.noneOf(Section.Kind.class);
+    private long receivedBytes;
+
+    @BeforeEach
+    void fillAndListen() {
+        fill("a");
+        story.cluster.links().setTap((from, to, fromProcess, packet) -> {
+            if (to.equals(console.name())) {
+                receivedBytes += packet.length;
+                for (var message : Wiretap.unpack(false, packet)) {
+                    if (message instanceof ToProcess.FramePart part) {
+                        kindsReceived.add(part.section().kind());
+                    }
+                }
+            }
+        });
+    }
+
+    @Test
+    void onlyTheRangeComesInACopyInCommitsAndInACatchUp() {
+        open(2_000, 2_010);
+        assertThat(letters(2_000, 2_010)).isEqualTo("a".repeat(10));
+        assertThat(receivedBytes).isLessThan(12_000);
+
+        fill("b");
+        story.passMillis(500);
+        assertThat(letters(2_000, 2_010)).isEqualTo("b".repeat(10));
+        assertThat(receivedBytes).isLessThan(24_000);
+
+        Runnable mend = story.cluster.network().partition(console.name()::equals, SimulatedServer::isServer);
+        story.passMillis(12_000);
+        fill("c");
+        run(office, tx -> slots.delete(tx, 2_003));
+        story.passMillis(15_000);
+        mend.run();
+        story.passMillis(5_000);
+        assertThat(letters(2_000, 2_010)).isEqualTo("c".repeat(9));
+        assertThat(receivedBytes).isLessThan(100_000);
+    }
+
+    @Test
+    void whateverReachesOutsideItThrows() {
+        Share share = open(10, 20);
+
+        assertThat(slots.scan(now(), 18, null, 2)).containsOnlyKeys(18, 19);
+        assertThat(List.<Consumer<Transaction>>of(
+                        tx -> slots.get(tx, 20),
+                        tx -> slots.containsKey(tx, -1),
+                        tx -> slots.scan(tx, 18, null, 3),
+                        tx -> slots.scanBackwards(tx, null, 12, 3),
+                        tx -> slots.ref(9).get(tx),
+                        tx -> slots.delete(tx, 9),
+                        slots::size,
+                        share.counter("visits")::get))
+                .allSatisfy(body -> assertThat(story.<Throwable>await(
+                                console.hawser().runAsync(body).handle((outcome, failure) -> failure)))
+                        .isInstanceOf(RangeNotOpenException.class));
+        assertThatThrownBy(() -> slots.keys(now())).isInstanceOf(RangeNotOpenException.class);
+        assertThatThrownBy(() -> letters(15, 25)).hasMessageContaining("share0:slots/20");
+        assertThat(story.<String>await(console.hawser().fetchAsync(context -> slots.require(context, 20))))
+                .startsWith("a");
+    }
+
+    @Test
+    void boundsOfTheWrongTypeDoNotMakeTheMapLookEmpty() {
+        Share share = story.await(console.hawser().openAsync("share0", Range.of("slots", "1", "2")));
+
+        assertThatThrownBy(() -> share.map("slots", String.class).get(now(), "10"))
+                .isInstanceOf(MappingException.class);
+        assertThatThrownBy(() -> open(2, 1)).hasMessageContaining("ends before it starts");
+    }
+
+    @Test
+    void theCopyFollowsItsHandlesAndAWatcherHearsOfNoDeletion() {
+        Share first = open(0, 2);
+        List<Integer> changed = new ArrayList<>();
+        console.hawser().watch(console.loop(), (snapshot, changes) -> changed.addAll(slots.changedKeys(changes)));
+        story.passMillis(100);
+        changed.clear();
+
+        open(2, 4);
+        assertThat(letters(0, 4)).isEqualTo("aaaa");
+        first.close();
+        open(4, 6);
+        story.passMillis(100);
+
+        assertThat(changed).containsExactly(2, 3, 4, 5);
+        assertThatThrownBy(() -> slots.get(now(), 1)).isInstanceOf(RangeNotOpenException.class);
+        story.await(console.open(List.of("share0")));
+        assertThat(slots.size(now())).isEqualTo(SLOTS);
+    }
+
+    @Test
+    void aBrokenDownloadIsResumed() {
+        story.cluster.links().throttle(console.name(), 100_000);
+        var opening = console.hawser().openAsync("share0", Range.of("slots", 1_000, 2_000));
+        for (int breaks = 0; breaks < 8 && !opening.isDone(); breaks++) {
+            story.passMillis(3_000);
+            story.cluster.links().reset(console.name());
+        }
+
+        assertThat(opening).isCompleted();
+        assertThat(kindsReceived).contains(Section.Kind.RESUMED_COPY);
+        assertThat(letters(1_000, 2_000)).isEqualTo("a".repeat(1_000));
+    }
+
+    @Test
+    void whatWasKeptOfOneRangeIsNotTakenForAnother() {
+        Runnable speedUp = story.cluster.links().throttle(console.name(), 100_000);
+        var opening = console.hawser().openAsync("share0", Range.of("slots", 1_000, 2_000));
+        story.passMillis(3_000);
+        Runnable mend = story.cluster.network().partition(console.name()::equals, SimulatedServer::isServer);
+        story.passMillis(20_000);
+        assertThat(opening).isCompletedExceptionally();
+        mend.run();
+        speedUp.run();
+        story.passMillis(5_000);
+
+        open(0, 10);
+
+        assertThat(letters(0, 10)).isEqualTo("a".repeat(10));
+    }
+
+    @Test
+    void aDoubtHidesItsKeysInTheRangeUntilTheCommitArrives() {
+        open(0, 10);
+        Runnable heal = story.loseBallotsOf("share0");
+        var unused = office.hawser().runAsync(tx -> {
+            slots.put(tx, 5, "z");
+            slots.put(tx, 50, "z");
+            office.share("share1").counter("moves").add(tx, 1);
+        });
+        story.passMillis(5_000);
+        assertThatThrownBy(() -> slots.get(now(), 5)).isInstanceOf(InDoubtException.class);
+
+        heal.run();
+        story.passMillis(5_000);
+        assertThat(letters(4, 7)).isEqualTo("aza");
+    }
+
+    @Test
+    void aLeaseWorksOnAnEntryOfTheRange() {
+        open(-5, 0);
+        var lease = console.hawser().lease(slots, -1, Duration.ofSeconds(5));
+
+        run(console, tx -> lease.tryAcquire(tx, "mine"));
+
+        assertThat(lease.isHeld(now())).isTrue();
+    }
+
+    private Share open(int from, int to) {
+        return story.await(console.hawser().openAsync("share0", Range.of("slots", from, to)));
+    }
+
+    private Snapshot now() {
+        return console.hawser().snapshot();
+    }
+
+    private String letters(int from, int to) {
+        return slots.scan(now(), from, to, SLOTS).values().stream().reduce("", (all, text) -> all + text.charAt(0));
+    }
+
+    private void fill(String letter) {
+        run(office, tx -> IntStream.range(0, SLOTS).forEach(key -> slots.put(tx, key, letter.repeat(1_000))));
+    }
+
+    private void run(SimulatedClient client, Consumer<Transaction> body) {
+        assertThat(story.await(client.hawser().runAsync(body))).isInstanceOf(Outcome.Committed.class);
+    }
+}
