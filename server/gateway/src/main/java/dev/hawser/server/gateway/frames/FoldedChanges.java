@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -57,6 +58,11 @@ final class FoldedChanges {
 
     /** Folds as much as the room has work for, and tells whether all is folded. */
     boolean fold(Piece.Room room) {
+        return fold(room, KeyRanges.ALL);
+    }
+
+    /** Does the same, but passes over the changes outside the ranges. */
+    boolean fold(Piece.Room room, KeyRanges ranges) {
         while (entry.hasMore() || log.hasMore()) {
             if (room.work <= 0) {
                 return false;
@@ -64,7 +70,10 @@ final class FoldedChanges {
                 room.isFoldHeldUp = true;
                 room.work = 0;
             } else if (entry.hasMore()) {
-                room.work -= WORK_PER_CHANGE + sizeOf(add(Change.read(entry))) / BYTES_PER_WORK;
+                Change change = Change.read(entry);
+                room.work -= ranges.firstOutside(change.key()) == null
+                        ? WORK_PER_CHANGE + sizeOf(add(change)) / BYTES_PER_WORK
+                        : 1 + sizeOf(change) / BYTES_PER_WORK;
             } else {
                 LogEntry next = LogEntry.read(log);
                 entryTime = next.time();

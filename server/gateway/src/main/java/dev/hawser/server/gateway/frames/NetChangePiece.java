@@ -114,18 +114,10 @@ final class NetChangePiece implements Piece {
 
     @Override
     public void skipToAnyOf(KeyRanges ranges, Room room) {
-        Key next = later.fold(room) ? nextKey() : null;
-        if (next == null || ranges.firstOutside(next) == null) {
-            return;
+        Key next = nextInBase();
+        if (later.fold(room, ranges) && next != null && ranges.firstOutside(next) != null) {
+            walk(new KeyRange(ranges.ceiling(next), END));
         }
-        Key wanted = ranges.ceiling(next);
-        for (Key first = later.firstKey(); first != null && first.compareTo(wanted) < 0; first = later.firstKey()) {
-            if (--room.work < 0) {
-                return;
-            }
-            later.takeFirst();
-        }
-        walk(new KeyRange(wanted, END));
     }
 
     @Override
@@ -155,7 +147,11 @@ final class NetChangePiece implements Piece {
     }
 
     private @Nullable Key nextKey() {
-        return lower(lower(hasDeletes ? deletes.key() : null, hasObjects ? objects.key() : null), later.firstKey());
+        return lower(nextInBase(), later.firstKey());
+    }
+
+    private @Nullable Key nextInBase() {
+        return lower(hasDeletes ? deletes.key() : null, hasObjects ? objects.key() : null);
     }
 
     private static @Nullable Key lower(@Nullable Key one, @Nullable Key other) {
