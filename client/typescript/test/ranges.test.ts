@@ -1,6 +1,7 @@
 import { expect, test, vi } from 'vitest';
 import { MappingError, RangeNotOpenError } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
+import { doubtOn, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 const cluster = useCluster('plain');
 const rows = (from: number, to: number) => ({ ranges: [{ collection: 'slots', from, to }] });
@@ -76,4 +77,34 @@ test('the copy follows its handles, and a watcher hears of no deletion', async (
   expect(() => slots.get(page.snapshot(), 1)).toThrow(RangeNotOpenError);
   await page.open('ranges/handles');
   expect(slots.size(page.snapshot())).toBe(1000);
+});
+
+test('a copy outlasts a replacement that breaks off, and the next one brings its doubts', async () => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const open = (from: string, to: string) => hawser.open('rail', { ranges: [{ collection: 'slots', from, to }] });
+  const answer = (kind: 'open' | 'reopen') => gateway.opened(gateway.sent(kind).at(-1)!.request, 3);
+  const first = open('a', 'b');
+  await vi.advanceTimersByTimeAsync(0);
+  await answer('open');
+  await gateway.freshCopy(3, putSlot('a', 'old'), putSlot('c', 'unwanted'), doubtOn('b'));
+  await gateway.endFrame(200);
+  const slots = (await first).map<string>('slots');
+  let changed: string[] = [];
+  hawser.watch((_, changes) => void (changed = slots.changes(changes).map(({ key }) => key)));
+
+  const second = open('b', 'c');
+  await vi.advanceTimersByTimeAsync(0);
+  await answer('reopen');
+  gateway.breakLink();
+  await gateway.welcome();
+  await gateway.entry(3, 250, putSlot('a', 'new'), putSlot('b2', 'early'));
+  await gateway.endFrame(300);
+  expect([changed, slots.get(hawser.snapshot(), 'a')]).toEqual([['a'], 'new']);
+  expect(() => slots.get(hawser.snapshot(), 'b2')).toThrow(RangeNotOpenError);
+
+  await answer('reopen');
+  await gateway.freshCopy(3, putSlot('a', 'new'), putSlot('b2', 'early'), doubtOn('b'));
+  await gateway.endFrame(400, gateway.lastProbe);
+  await second;
+  expect(changed).toEqual(['b', 'b2']);
 });

@@ -78,7 +78,7 @@ export class ShareCopy extends ShareReader {
     readonly ranges = KeyRanges.ALL,
   ) {
     super();
-    this.doubts = scan(tree, DOUBT_KEYS).map(readDoubt);
+    this.doubts = scan(tree, DOUBT_KEYS).map((entry) => readDoubt(entry, ranges));
   }
 
   get name(): string {
@@ -117,7 +117,7 @@ export class ShareCopy extends ShareReader {
   /** Returns the spans that touch the range, of the doubts that have begun or ended since an earlier copy. */
   spansDoubtedDifferently(earlier: ShareCopy | undefined, range: KeyRange): Span[] {
     const only = (these: readonly Doubt[], others: readonly Doubt[]) =>
-      these.filter(({ key }) => !others.some((other) => other.key === key));
+      these.filter(({ key }) => earlier?.ranges !== this.ranges || !others.some((other) => other.key === key));
     const old = earlier?.doubts ?? [];
     return [...only(old, this.doubts), ...only(this.doubts, old)]
       .flatMap((doubt) => doubt.spans)
@@ -169,9 +169,11 @@ export class ShareCopy extends ShareReader {
   }
 }
 
-function readDoubt({ key, object }: Entry): Doubt {
+/** Leaves out what is not open, so that a watcher hears of a key's doubt when a range brings that key. */
+function readDoubt({ key, object }: Entry, open: KeyRanges): Doubt {
   const field = readFields(object).get('doubt');
   if (!field) throw new MalformedError('a doubt lacks its field');
   const input = new Reader(field);
-  return { key, id: readId(input), spans: input.list(readSpan), otherShares: input.list((share) => share.varint()) };
+  const isOpen = (span: Span) => open.list.some((range) => firstInBoth(range, span) !== undefined);
+  return { key, id: readId(input), spans: input.list(readSpan).filter(isOpen), otherShares: input.list((share) => share.varint()) };
 }

@@ -63,10 +63,7 @@ export class ScriptedGateway {
 
   /** The view that the process asked to resume from. */
   get resumedView(): number {
-    const hello = new Reader(this.packets[0]!);
-    hello.raw(10); // The kind, the version and the cluster.
-    hello.string();
-    return hello.varint();
+    return this.sent('hello')[0]!.view;
   }
 
   /** Returns the messages of one kind that the process has sent in the current session. */
@@ -108,9 +105,7 @@ export class ScriptedGateway {
 
   /** The cluster that the process named in its last hello. */
   get namedCluster(): bigint {
-    const hello = new Reader(this.packets[0]!);
-    hello.raw(2); // The kind and the version.
-    return hello.i64();
+    return this.sent('hello')[0]!.cluster;
   }
 
   breakLink(): void {

@@ -1,5 +1,6 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
@@ -21,7 +22,13 @@ public final class DoubtfulKeys {
     private final List<Span> ranges;
 
     public DoubtfulKeys(List<Doubt> doubts) {
+        this(doubts, KeyRanges.ALL);
+    }
+
+    /** Leaves out what is not open, so that a watcher hears of a key's doubt when a range brings that key. */
+    DoubtfulKeys(List<Doubt> doubts, KeyRanges open) {
         doubts.forEach(doubt -> spans.addAll(doubt.spans()));
+        spans.removeIf(span -> !span.contains(open.ceiling(span.from())));
         ranges = spans.stream().filter(KeyRange.class::isInstance).toList();
     }
 

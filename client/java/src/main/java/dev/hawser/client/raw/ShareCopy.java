@@ -75,7 +75,7 @@ public final class ShareCopy implements ShareReader {
     public DoubtfulKeys doubtfulKeys() {
         DoubtfulKeys known = doubts.isEmpty() ? DoubtfulKeys.NONE : doubtfulKeys;
         if (known == null) {
-            known = new DoubtfulKeys(doubts);
+            known = new DoubtfulKeys(doubts, ranges);
             doubtfulKeys = known;
         }
         return known;

@@ -110,10 +110,7 @@ class OpenRangeTest {
     @Test
     void theCopyFollowsItsHandlesAndAWatcherHearsOfNoDeletion() {
         Share first = open(0, 2);
-        List<Integer> changed = new ArrayList<>();
-        console.hawser().watch(console.loop(), (snapshot, changes) -> changed.addAll(slots.changedKeys(changes)));
-        story.passMillis(100);
-        changed.clear();
+        List<Integer> changed = watchKeys();
 
         open(2, 4);
         assertThat(letters(0, 4)).isEqualTo("aaaa");
@@ -169,6 +166,10 @@ class OpenRangeTest {
         });
         story.passMillis(5_000);
         assertThatThrownBy(() -> slots.get(now(), 5)).isInstanceOf(InDoubtException.class);
+        List<Integer> changed = watchKeys();
+        open(50, 52);
+        story.passMillis(100);
+        assertThat(changed).containsExactly(50, 51);
 
         heal.run();
         story.passMillis(5_000);
@@ -187,6 +188,14 @@ class OpenRangeTest {
 
     private Share open(int from, int to) {
         return story.await(console.hawser().openAsync("share0", Range.of("slots", from, to)));
+    }
+
+    private List<Integer> watchKeys() {
+        List<Integer> changed = new ArrayList<>();
+        console.hawser().watch(console.loop(), (snapshot, changes) -> slots.changes(changes).forEach(change -> changed.add(change.key())));
+        story.passMillis(100);
+        changed.clear();
+        return changed;
     }
 
     private Snapshot now() {
