@@ -97,7 +97,7 @@ test('a copy outlasts a replacement that breaks off, and the next one brings its
   await answer('reopen');
   gateway.breakLink();
   await gateway.welcome();
-  await gateway.entry(3, 250, putSlot('a', 'new'), putSlot('b2', 'early'));
+  await gateway.netChange(3, putSlot('a', 'new'), putSlot('b2', 'early'));
   await gateway.endFrame(300);
   expect([changed, slots.get(hawser.snapshot(), 'a')]).toEqual([['a'], 'new']);
   expect(() => slots.get(hawser.snapshot(), 'b2')).toThrow(RangeNotOpenError);

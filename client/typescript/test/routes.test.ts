@@ -7,7 +7,7 @@ import { Writer } from '../src/kernel/writer.js';
 const HOSTS = ['a:1', 'b:1', 'c:1', 'd:1', 'e:1', 'f:1'];
 const TWENTY = Array.from({ length: 20 }, (_, i) => `gateway-${i}:1`);
 const STORES = ['store-1:1', 'store-2:1', 'store-3:1'];
-const [HELLO, SHORTCUT_HELLO, LEAVE, STAY] = [1, 13, 16, 17];
+const [HELLO, SHORTCUT_HELLO, LEAVE, STAY, VERSIONS_OF_HELLO] = [1, 13, 16, 17, 120];
 const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS, OUT_OF_TOUCH] = [15, 18, 19, 30, 61];
 const TRY_ELSEWHERE = 9;
 
@@ -36,7 +36,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     links.push(link);
     setTimeout(() => listeners.get('open')!({ data: undefined }), 1);
     const send = (packet: Uint8Array) => {
-      link.packets.push(packet);
+      link.packets.push(packet[0] === VERSIONS_OF_HELLO ? packet.subarray(2) : packet);
       if (frozen.has(link.host)) return;
       const unavailable = lacking.has(link.host) ? [1] : [];
       if (refusing.has(link.host)) link.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('cut off'));

@@ -175,5 +175,10 @@ function readDoubt({ key, object }: Entry, open: KeyRanges): Doubt {
   if (!field) throw new MalformedError('a doubt lacks its field');
   const input = new Reader(field);
   const isOpen = (span: Span) => open.list.some((range) => firstInBoth(range, span) !== undefined);
-  return { key, id: readId(input), spans: input.list(readSpan).filter(isOpen), otherShares: input.list((share) => share.varint()) };
+  return {
+    key,
+    id: readId(input),
+    spans: input.list(readSpan).filter(isOpen),
+    otherShares: input.list((share) => share.varint()),
+  };
 }

@@ -158,6 +158,13 @@ export function readSent(input: Reader) {
         names: input.list(() => input.string()),
         create: input.byte(),
       } as const;
+    case 29:
+      return {
+        kind: 'reopen',
+        request: input.varint(),
+        shares: input.list(readInt),
+        views: input.list(readInt),
+      } as const;
     case 51:
       return { kind: 'keep', request: input.varint(), names: input.list(() => input.string()) } as const;
     case 3:

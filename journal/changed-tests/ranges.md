@@ -1,0 +1,12 @@
+# Tests changed for version 8 of the client wire
+
+Clients now speak versions 7 and 8, so their hellos begin with the newest. No limit, timing or seed has changed.
+
+| Test | Before | Now |
+|---|---|---|
+| `ConnectionTest`, `ShortcutTest` | The hello is exactly one of version 7 | It is exactly one of versions 7 to 8 |
+| `OtherReleaseTest` | Versions 6 and 8 are turned away | Those just below and above the spoken range are, which are 6 and 9 |
+| `lost-history.test.ts` | The hello begins with its bookmarks | It begins with the newest version, and then those |
+| `routes.test.ts`, `scripted-cluster.ts`, `scripted-gateway.ts` | They read a hello from its first byte | They pass over the version first |
+
+Seeds that leave 2 when divided by 3 have two more processes in each crowd, and so draw differently.
