@@ -27,6 +27,8 @@ Writes outside the ranges throw, like reads. A blind put of a record is denied i
 - A key that leaves the ranges looks deleted in the difference of two copies. Watchers' changes leave it out.
 - Doubts name keys outside the ranges. A key that came into a range while in doubt then seemed unchanged, and no watcher heard of it. The simulation found that in 4 of 100 seeds with such readers.
 
+To see that the simulation guards the one rule, a client was made to narrow to its new ranges before their copy had come. Only 1 of 40 seeds failed, so a change here needs some hundreds.
+
 ## The wrong type of key
 
 Keys of each type are stored apart, so a remote map that was read with the wrong type looked empty. The client could have asked again after a miss. But that adds a round trip to honest misses, and in TypeScript another run of the body. An extract without objects now carries one sample key instead. Blind writes stay unchecked, since only the leader's thread could check them.

@@ -1,10 +1,10 @@
 package dev.hawser.client.raw;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Doubt;
 import java.util.ArrayList;

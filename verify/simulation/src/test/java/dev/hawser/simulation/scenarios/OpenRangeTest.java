@@ -192,7 +192,10 @@ class OpenRangeTest {
 
     private List<Integer> watchKeys() {
         List<Integer> changed = new ArrayList<>();
-        console.hawser().watch(console.loop(), (snapshot, changes) -> slots.changes(changes).forEach(change -> changed.add(change.key())));
+        console.hawser()
+                .watch(
+                        console.loop(),
+                        (snapshot, changes) -> slots.changes(changes).forEach(change -> changed.add(change.key())));
         story.passMillis(100);
         changed.clear();
         return changed;

@@ -1,9 +1,9 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
