@@ -198,14 +198,14 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.tickListeners.notify();
   }
 
-  #onWelcome({ owner, commitLimit, version }: Incoming<'welcome'>): void {
+  #onWelcome({ owner, commitLimit }: Incoming<'welcome'>): void {
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);
     for (const share of this.#resumedShares) {
       if (!held.has(share)) this.connection.send({ kind: 'close', share });
     }
-    this.openings.narrowings.onWelcome(version);
+    this.openings.narrowings.onWelcome();
     this.#outages.onWelcome();
     this.requests.onWelcome();
     this.openings.advance();

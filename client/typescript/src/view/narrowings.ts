@@ -1,20 +1,16 @@
 import type { Connection } from '../connection/connection.js';
 import { KeyRanges } from '../kernel/key-ranges.js';
 
-const FIRST_VERSION = 8;
-
 /**
  * Tells each main session which keys it may leave out of frames. That only saves bytes: a session begins with whole shares, shortcuts and
  * excerpts stay whole, and `Views` drops what it does not want. So all that matters is never to name less than a copy has.
  */
 export class Narrowings {
   readonly #byName = new Map<string, KeyRanges>();
-  #isUnderstood = false;
 
   constructor(private readonly connection: Connection) {}
 
-  onWelcome(version = 0): void {
-    this.#isUnderstood = version >= FIRST_VERSION;
+  onWelcome(): void {
     for (const [share, ranges] of this.#byName) this.#send(share, ranges);
   }
 
@@ -26,6 +22,6 @@ export class Narrowings {
   }
 
   #send(share: string, ranges: KeyRanges): void {
-    if (this.#isUnderstood) this.connection.send({ kind: 'narrow', share, ranges: ranges.isAll ? [] : ranges.list });
+    this.connection.send({ kind: 'narrow', share, ranges: ranges.isAll ? [] : ranges.list });
   }
 }

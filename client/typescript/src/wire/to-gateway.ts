@@ -8,8 +8,8 @@ import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
 /** The oldest version that this client speaks, and the newest. */
-const VERSION = 7;
-export const NEWEST_VERSION = 8;
+const VERSION = 8;
+export const NEWEST_VERSION = 9;
 
 /** The messages that get one reply, without the number that pairs them with it. */
 export type Question =

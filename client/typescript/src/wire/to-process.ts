@@ -207,7 +207,6 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'notRetained', request: input.varint(), wholeAfter: input.varint() };
     case 84:
       return { kind: 'timeFound', request: input.varint(), time: input.varint() };
-    case 83:
     case 85:
       return {
         kind: 'present',
@@ -217,7 +216,7 @@ function readMessage(input: Reader): ToProcess {
         latest: input.varint(),
         version: input.bigVarint(),
         shares: input.list(readListedShare),
-        timeOfDayMicros: kind === 83 ? 0n : input.i64(),
+        timeOfDayMicros: input.i64(),
       };
     case 31:
       return {

@@ -174,7 +174,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         calls.onCommitLimit(welcome.commitLimit());
         ids.onLoggedTime(welcome.time());
         ids.onWelcome(welcome.owner(), loop.random(), Moment.now(loop));
-        views.onWelcome(welcome.version());
+        views.onWelcome();
         requests.onWelcome();
         openings.onWelcome();
         outages.onWelcome();

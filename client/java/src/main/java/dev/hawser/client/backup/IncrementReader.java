@@ -55,9 +55,8 @@ public final class IncrementReader {
         if (!isCaughtUp()) {
             return readPage();
         }
-        long askedAtMicros = feeds.loop().wallMicros();
         return feeds.present(pattern, version).thenCompose(present -> {
-            ahead.add(new Answered(present.timeOfDayMicrosOr(askedAtMicros), present, present.version() != version));
+            ahead.add(new Answered(present.timeOfDayMicros(), present, present.version() != version));
             version = present.version();
             caughtUpAt = present.earliest();
             return readPage();

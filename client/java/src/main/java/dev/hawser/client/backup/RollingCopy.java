@@ -83,7 +83,7 @@ public final class RollingCopy implements ShareScan.Sink {
             scan = new ShareScan(feeds, present.shares(), historyAfter, this, worker);
         } else if (dying.isEmpty()) {
             moment = present;
-            momentMicros = present.timeOfDayMicrosOr(feeds.loop().wallMicros());
+            momentMicros = present.timeOfDayMicros();
             history = new IncrementReader(feeds, pattern, HistoryPosition.after(historyAfter));
         }
         return dying;

@@ -14,14 +14,12 @@ import java.util.Map;
 final class Narrowings {
     private final Connection connection;
     private final Map<String, KeyRanges> byName = new LinkedHashMap<>();
-    private boolean isUnderstood;
 
     Narrowings(Connection connection) {
         this.connection = connection;
     }
 
-    void onWelcome(int version) {
-        isUnderstood = Math.max(version, ToGateway.VERSION) >= ToGateway.Narrow.FIRST_VERSION;
+    void onWelcome() {
         byName.forEach(this::send);
     }
 
@@ -33,8 +31,6 @@ final class Narrowings {
     }
 
     private void send(String share, KeyRanges ranges) {
-        if (isUnderstood) {
-            connection.send(new ToGateway.Narrow(share, ranges.isAll() ? List.of() : ranges.toList()));
-        }
+        connection.send(new ToGateway.Narrow(share, ranges.isAll() ? List.of() : ranges.toList()));
     }
 }

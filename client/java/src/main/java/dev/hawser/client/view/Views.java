@@ -154,8 +154,8 @@ public final class Views {
         return byId.isEmpty();
     }
 
-    public void onWelcome(int version) {
-        narrowings.onWelcome(version);
+    public void onWelcome() {
+        narrowings.onWelcome();
         for (int id : resumed) {
             if (!byId.containsKey(id)) {
                 connection.send(new ToGateway.Close(id));

@@ -153,8 +153,6 @@ public sealed interface ToGateway extends Message {
      * answer, and the gateway may send more all the same.
      */
     record Narrow(String share, List<KeyRange> ranges) implements ToGateway {
-        public static final int FIRST_VERSION = 8;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(92).writeString(share).writeList(ranges, KeyRange::write);

@@ -460,7 +460,7 @@ public sealed interface ToProcess extends Message {
      * @param earliest whatever is submitted from now on gets a later time
      * @param latest nothing that was committed or deleted before the shares were listed has a later time
      * @param shares those that are being deleted too. There are none if the version is the known one
-     * @param timeOfDayMicros the gateway's when it was asked, or 0 in a session whose version lacks that
+     * @param timeOfDayMicros the gateway's when it was asked
      */
     record Present(
             int request,
@@ -471,20 +471,11 @@ public sealed interface ToProcess extends Message {
             List<ListedShare> shares,
             long timeOfDayMicros)
             implements ToProcess {
-        public static final int FIRST_VERSION_WITH_TIME_OF_DAY = 8;
-
-        /** Returns the gateway's time of day, or the process's own if the gateway has told none. */
-        public long timeOfDayMicrosOr(long ownMicros) {
-            return timeOfDayMicros == 0 ? ownMicros : timeOfDayMicros;
-        }
-
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(timeOfDayMicros == 0 ? 83 : 85).writeVarint(request).writeLong(history);
+            out.writeByte(85).writeVarint(request).writeLong(history);
             out.writeVarint(earliest).writeVarint(latest).writeVarint(version).writeList(shares, ListedShare::write);
-            if (timeOfDayMicros != 0) {
-                out.writeLong(timeOfDayMicros);
-            }
+            out.writeLong(timeOfDayMicros);
         }
     }
 
@@ -579,7 +570,7 @@ public sealed interface ToProcess extends Message {
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
             case 84 -> new TimeFound(in.readInt(), in.readVarint());
-            case 83, 85 ->
+            case 85 ->
                 new Present(
                         in.readInt(),
                         in.readLong(),
@@ -587,7 +578,7 @@ public sealed interface ToProcess extends Message {
                         in.readVarint(),
                         in.readVarint(),
                         in.readList(ListedShare::read),
-                        kind == 83 ? 0 : in.readLong());
+                        in.readLong());
             case 50 -> new Ticket(in.readInt(), Slice.of(in.readBytes()));
             case 33 -> new Deleted(in.readList(ByteReader::readInt));
             case 40 -> new Bookmarks(SignedBookmark.readList(in));

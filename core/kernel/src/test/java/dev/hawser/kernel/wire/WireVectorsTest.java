@@ -236,8 +236,7 @@ class WireVectorsTest {
         messages.put("notRetained", new ToProcess.NotRetained(2, 300));
         messages.put("timeFound", new ToProcess.TimeFound(2, 300));
         messages.put(
-                "present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), 0));
-        messages.put("presentWithTimeOfDay", new ToProcess.Present(2, -2, 200, 300, 9, List.of(), TIME));
+                "present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));
         messages.put("progress", new ToProcess.Progress(300, POINTS.get(0)));

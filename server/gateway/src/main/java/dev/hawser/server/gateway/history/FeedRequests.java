@@ -201,9 +201,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
 
     private void listShares(ToGateway.AskPresent ask) {
         // The answer must cover every commit that was confirmed by this time of day.
-        long timeOfDayMicros = wireVersion < ToProcess.Present.FIRST_VERSION_WITH_TIME_OF_DAY
-                ? 0
-                : exchange.routes.loop().wallMicros();
+        long timeOfDayMicros = exchange.routes.loop().wallMicros();
         // It is read first, so the list is at least as new. It is never 0, which stands for no known version.
         long version = exchange.catalog.risingVersion() + 1;
         if (version == ask.knownVersion()) {
