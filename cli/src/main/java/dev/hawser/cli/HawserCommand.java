@@ -112,8 +112,28 @@ public final class HawserCommand {
         // A share's name may start with an @, which would otherwise name a file of further arguments.
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(HawserCommand::execute)
                 .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
+    }
+
+    private static int execute(CommandLine.ParseResult parsed) {
+        CommandLine root = parsed.commandSpec().commandLine();
+        for (String argument : parsed.originalArgs()) {
+            // The JVM puts this character for bytes that its locale cannot decode.
+            if (argument.contains("\uFFFD")) {
+                throw new ParameterException(
+                        root,
+                        "The argument '%s' is not in the locale's encoding. For UTF-8, set LC_ALL=C.UTF-8."
+                                .formatted(argument));
+            }
+        }
+        int status = new CommandLine.RunLast().execute(parsed);
+        if (root.getOut().checkError() && status != CommandLine.ExitCode.SOFTWARE) {
+            root.getErr().println("hawser: Not all of the output could be written.");
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        return status;
     }
 
     private static int explain(ParameterException mistake) {

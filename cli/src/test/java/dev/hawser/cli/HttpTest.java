@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -70,6 +71,13 @@ class HttpTest {
                     .startsWith("HTTP/1.1 403");
             assertThat(send(cluster, create.replace("Host:", "Origin: https://other.example\r\nHost:")))
                     .startsWith("HTTP/1.1 403");
+            String image = list.replace("/v1/shares", "/v1/feed?consumer=billing&pattern=*&start=never");
+            for (String sign : List.of("Sec-Fetch-Site: cross-site", "User-Agent: Mozilla/5.0 (KHTML, like Gecko)")) {
+                assertThat(send(cluster, image.replace("Host:", sign + "\r\nHost:")))
+                        .startsWith("HTTP/1.1 403");
+            }
+            assertThat(send(cluster, list.replace("Host:", "Sec-Fetch-Site: none\r\nHost:")))
+                    .startsWith("HTTP/1.1 200");
             assertThat(send(cluster, list)).endsWith("{\"shares\":[]}\n");
             assertThat(send(cluster, create + list)).startsWith("HTTP/1.1 201").endsWith("{\"shares\":[\"yard\"]}\n");
         }

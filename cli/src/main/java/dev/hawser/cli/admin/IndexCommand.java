@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hawser.Hawser;
 import dev.hawser.Match;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.client.HawserClient;
@@ -58,7 +59,7 @@ public final class IndexCommand {
     }
 
     private static String toLine(Match match) {
-        return match.share() + '\t' + match.map() + '\t' + match.key() + '\t' + match.json();
+        return Cells.leading(match.share(), match.map(), match.key()) + match.json();
     }
 
     @Command(

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import com.nimbusds.jwt.SignedJWT;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.directory.Revocation;
@@ -112,7 +113,7 @@ public final class RevokeCommand extends PrintingCommand {
         return "%s '%s'%s"
                 .formatted(
                         revocation.kind().name().toLowerCase(Locale.ROOT).replace('_', ' '),
-                        revocation.value(),
+                        Cells.of(revocation.value()),
                         revocation.issuedThrough() == Revocation.FOREVER
                                 ? ""
                                 : ", if issued until " + Instant.ofEpochSecond(revocation.issuedThrough()));

@@ -1,6 +1,7 @@
 package dev.hawser.cli.admin;
 
 import dev.hawser.Conflict;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
@@ -29,7 +30,9 @@ final class StatusText {
                         !status.problems().isEmpty()
                                 ? "It needs attention:"
                                 : status.settled() ? "All is well." : "It is working; " + progress(status)));
-        status.problems().forEach(problem -> text.append("  - ").append(problem).append(".\n"));
+        status.problems()
+                .forEach(
+                        problem -> text.append("  - ").append(Cells.of(problem)).append(".\n"));
         if (status.merge() != null && !status.problems().isEmpty()) {
             text.append("Meanwhile ").append(describe(status.merge())).append("\n");
         }
@@ -76,7 +79,7 @@ final class StatusText {
                 : "replicas of groups " + moving + " are moving.";
         return status.problems().isEmpty() || !moving.isEmpty()
                 ? doing
-                : status.problems().get(0) + ".";
+                : Cells.of(status.problems().get(0)) + ".";
     }
 
     private static String describe(ClusterStatus.Merge merge) {

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.cli.common.Cells;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,8 @@ final class Table {
     }
 
     void add(Object... cells) {
-        rows.add(Arrays.stream(cells).map(String::valueOf).toList());
+        rows.add(
+                Arrays.stream(cells).map(cell -> Cells.of(String.valueOf(cell))).toList());
     }
 
     /** Returns the table after an empty line, or nothing if it has only its headings. */
@@ -32,9 +34,7 @@ final class Table {
                 line.append(row.get(column))
                         .append(" ".repeat(widths[column] - row.get(column).length() + 2));
             }
-            // Keys and labels come from clients, and must not be able to steer an operator's terminal.
-            text.append(line.toString().stripTrailing().replaceAll("\\p{Cc}", "?"))
-                    .append('\n');
+            text.append(line.toString().stripTrailing()).append('\n');
         }
         return text.toString();
     }

@@ -5,6 +5,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.ShareInspector;
 import dev.hawser.ShareInspector.Item;
 import dev.hawser.Snapshot;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
@@ -52,7 +53,7 @@ public final class GetCommand extends PrintingCommand {
         }
         try (Hawser hawser = cluster.connect()) {
             if (share == null) {
-                hawser.list("").forEach(out()::println);
+                hawser.list("").forEach(name -> out().println(Cells.of(name)));
             } else if (at != null) {
                 Snapshot past = hawser.snapshotAt(at.timeIn(hawser), share);
                 if (!past.holds(share)) {
@@ -103,10 +104,7 @@ public final class GetCommand extends PrintingCommand {
     }
 
     static String toLine(Item item) {
-        return item.collection()
-                + '\t'
-                + item.key()
-                + '\t'
+        return Cells.leading(item.collection(), item.key())
                 + Objects.toString(item.json(), item.isInDoubt() ? "in doubt" : "deleted");
     }
 }

@@ -4,17 +4,15 @@ import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
-import dev.hawser.kernel.values.Json;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,7 +78,7 @@ public final class HistoryCommand extends PrintingCommand {
             while (!out().checkError() && commits.hasNext()) {
                 print(commits.next());
             }
-            return out().checkError() ? 1 : 0;
+            return 0;
         }
     }
 
@@ -89,11 +87,11 @@ public final class HistoryCommand extends PrintingCommand {
             out().print(format.commits().lineOf(commit));
             return;
         }
-        String stamp = commit.timeOfDay() + "\t" + cells(commit.identity(), commit.label());
+        String stamp = commit.timeOfDay() + "\t" + Cells.leading(commit.identity(), commit.label());
         for (FeedChange change : commit.changes()) {
             String place = change.kind() == FeedChange.Kind.LIST_ORDER ? "place " : "";
             out().print(stamp
-                    + cells(change.share(), change.collection(), change.key())
+                    + Cells.leading(change.share(), change.collection(), change.key())
                     + place
                     + Objects.toString(format.commits().before(change), "absent")
                     + '\t'
@@ -101,13 +99,6 @@ public final class HistoryCommand extends PrintingCommand {
                     + Objects.toString(format.commits().after(change), "deleted")
                     + '\n');
         }
-        commit.deletedShares().forEach(share -> out().print(stamp + cells(share, "", "", "") + "deleted\n"));
-    }
-
-    /** Writers choose these texts, and must not be able to forge a line with them. */
-    private static String cells(String... texts) {
-        return Stream.of(texts)
-                .map(text -> (text.chars().anyMatch(Character::isISOControl) ? Json.quote(text) : text) + '\t')
-                .collect(Collectors.joining());
+        commit.deletedShares().forEach(share -> out().print(stamp + Cells.leading(share, "", "", "") + "deleted\n"));
     }
 }

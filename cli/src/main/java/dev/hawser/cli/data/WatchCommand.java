@@ -5,6 +5,7 @@ import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import java.util.List;
@@ -65,18 +66,18 @@ public final class WatchCommand extends PrintingCommand {
                 }
                 boolean wasUnavailable = changes.before().unavailableShares().contains(share.name());
                 if (snapshot.holds(share.name()) == wasUnavailable) {
-                    err().println("-- " + share.name() + (wasUnavailable ? " is back" : " is unavailable"));
+                    err().println("-- " + Cells.of(share.name()) + (wasUnavailable ? " is back" : " is unavailable"));
                 }
                 if (!snapshot.holds(share.name())) {
                     continue;
                 }
                 for (var item : share.inspector().changedItems(snapshot, changes)) {
-                    out().println(snapshot.time() + "\t" + share.name() + "\t" + GetCommand.toLine(item));
+                    out().println(snapshot.time() + "\t" + Cells.leading(share.name()) + GetCommand.toLine(item));
                     lines++;
                 }
             }
         }
-        changes.deletedShares().forEach(name -> err().println("-- " + name + " has been deleted"));
+        changes.deletedShares().forEach(name -> err().println("-- " + Cells.of(name) + " has been deleted"));
         allDeleted = snapshot.shares().isEmpty() && snapshot.unavailableShares().isEmpty();
         started = true;
     }

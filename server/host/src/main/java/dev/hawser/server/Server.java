@@ -159,8 +159,7 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        catalog = new ServerCatalog(
-                control, courier, clock, new Admin(control, chores, survey), deletions, heartbeats.forkedGroups());
+        catalog = new ServerCatalog(control, courier, clock, new Admin(control, chores, survey), deletions, heartbeats);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         storeChanges = new StoreChanges(control, courier);
         copy.onLearned(directory -> {
@@ -517,7 +516,7 @@ public final class Server {
                                 keepsTime,
                                 gateway != null && gateway.lacksMajority(),
                                 memoryShortage,
-                                world.certificateProblem(),
+                                world.securityProblem(),
                                 awaited,
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),

@@ -21,7 +21,9 @@ import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
+import dev.hawser.server.directory.copy.Arrears;
 import dev.hawser.server.directory.copy.ForkedGroups;
+import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.ShareFinder;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
@@ -51,6 +53,7 @@ final class ServerCatalog implements Catalog {
     private final ShareFinder finder;
     private final Deletions deletions;
     private final ForkedGroups forkedGroups;
+    private final Arrears arrears;
     private volatile List<Integer> servers;
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
@@ -62,8 +65,9 @@ final class ServerCatalog implements Catalog {
             ClusterClock clock,
             Admin admin,
             Deletions deletions,
-            ForkedGroups forkedGroups) {
-        this.forkedGroups = forkedGroups;
+            Heartbeats heartbeats) {
+        this.forkedGroups = heartbeats.forkedGroups();
+        this.arrears = heartbeats.arrears();
         this.deletions = deletions;
         this.control = control;
         this.courier = courier;
@@ -114,6 +118,16 @@ final class ServerCatalog implements Catalog {
     public Revocations revocations() {
         Directory directory = control.copy().latest();
         return directory == null ? Revocations.NONE : directory.revocations();
+    }
+
+    @Override
+    public boolean mayLackRevocations() {
+        return arrears.exist();
+    }
+
+    @Override
+    public boolean hasRevocationsOf(int server) {
+        return arrears.areRuledOutFor(server);
     }
 
     @Override

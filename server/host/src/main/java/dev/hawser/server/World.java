@@ -36,8 +36,8 @@ public interface World {
         throw new IllegalStateException(reason);
     }
 
-    /** Returns what is wrong with the server's certificate, or the empty string. Any loop may call it. */
-    default String certificateProblem() {
+    /** Returns what is wrong with the server's certificate and its keys for tokens, or the empty string. Any loop may call it. */
+    default String securityProblem() {
         return "";
     }
 

@@ -43,8 +43,12 @@ final class TrialAuthority {
     TrialAuthority() throws GeneralSecurityException {}
 
     void writeCertificate(Path file) throws IOException, GeneralSecurityException {
+        writeCertificate(file, LIFE);
+    }
+
+    void writeCertificate(Path file, Duration life) throws IOException, GeneralSecurityException {
         sign(
-                draft(NAME, keys)
+                draft(NAME, keys, life)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
                 file);
@@ -56,7 +60,7 @@ final class TrialAuthority {
         KeyPair subjectKeys = newKeys();
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         sign(
-                draft(new X500Name("CN=Hawser trial " + name), subjectKeys)
+                draft(new X500Name("CN=Hawser trial " + name), subjectKeys, LIFE)
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                         .addExtension(Extension.subjectAlternativeName, false, names(hosts, forServer)),
                 folder.resolve(name + ".pem"));
@@ -86,14 +90,14 @@ final class TrialAuthority {
         return new GeneralNames(names.toArray(GeneralName[]::new));
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys)
+    private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys, Duration life)
             throws IOException, GeneralSecurityException {
         var identifiers = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         NAME,
                         new BigInteger(128, new SecureRandom()),
                         Date.from(Instant.now().minus(CLOCK_SLACK)),
-                        Date.from(Instant.now().plus(LIFE)),
+                        Date.from(Instant.now().plus(life)),
                         subject,
                         subjectKeys.getPublic())
                 .addExtension(

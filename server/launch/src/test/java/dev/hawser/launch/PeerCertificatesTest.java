@@ -21,7 +21,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -104,6 +107,23 @@ class PeerCertificatesTest {
     void aServerDoesNotStartWithACertificateThatOthersWouldRefuse() {
         assertThatThrownBy(() -> tls(config(2, "client"))).hasMessageContaining("URI:urn:hawser:server");
         assertThatThrownBy(() -> tls(config(2, "foreign"))).isInstanceOf(StartupException.class);
+    }
+
+    @Test
+    void anAuthorityCountsUntilTheLastOfItsCertificatesExpires() throws Exception {
+        Path earlier = folder.resolve("earlier.pem");
+        for (int hours = 1; hours <= 10; hours++) {
+            authority.writeCertificate(earlier, Duration.ofHours(-hours));
+            Files.writeString(folder.resolve("authority.pem"), Files.readString(earlier), StandardOpenOption.APPEND);
+            try (ServerTls tls = tls(config(2, "server"))) {
+                assertThat(tls.hasExpired()).isFalse();
+            }
+        }
+
+        Files.writeString(folder.resolve("authority.pem"), Files.readString(earlier));
+        try (ServerTls tls = tls(config(2, "server"))) {
+            assertThat(tls.hasExpired()).isTrue();
+        }
     }
 
     /** Chromium would cancel its WebSocket if it were asked, whether or not it has a certificate. */

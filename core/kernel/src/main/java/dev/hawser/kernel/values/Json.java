@@ -32,7 +32,7 @@ public final class Json {
             char next = text.charAt(i);
             if (next == '"' || next == '\\') {
                 quoted.append('\\').append(next);
-            } else if (Character.isISOControl(next)) {
+            } else if (Character.isISOControl(next) || next == '\u2028' || next == '\u2029') {
                 quoted.append("\\u").append(HexFormat.of().toHexDigits(next));
             } else {
                 quoted.append(next);

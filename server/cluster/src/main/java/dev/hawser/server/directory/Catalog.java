@@ -34,6 +34,12 @@ public interface Catalog extends Roster {
 
     Revocations revocations();
 
+    /** Tells whether another server has had a newer directory for so long that {@link #revocations} cannot be relied on. */
+    boolean mayLackRevocations();
+
+    /** Tells whether {@link #revocations} has all that the server knew a moment ago. */
+    boolean hasRevocationsOf(int server);
+
     /** See {@link Provenance#outcomesFrom}. It is 0 unless the cluster was restored from a backup, or recovered with a loss. */
     long outcomesFrom();
 

@@ -46,7 +46,8 @@ public final class Gateway {
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
         this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros, paths.silence());
-        this.hub = new Hub(settings, hubLoop, clock, paths, catalog, heap);
+        this.hub =
+                new Hub(settings, hubLoop, clock, paths, catalog, heap, !authenticator.equals(Authenticator.ALLOW_ALL));
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
                 settings,

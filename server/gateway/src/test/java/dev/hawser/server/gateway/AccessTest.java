@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessTest {
     private static final int CLERK = 5;
@@ -162,6 +163,18 @@ class AccessTest {
         assertThat(scene.first.take(ToGroup.Fence.class))
                 .extracting(fence -> fence.question().id())
                 .containsExactly(own, stored);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/two-identities-share-a-short-owner.md", withExceptions = AssertionError.class)
+    void anIdWithAShortOwnerThatIsBornNowBelongsToNobody() {
+        long owner = 0x1234_5678_0000_0001L;
+        ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD));
+
+        crane.say(new ToGateway.Resolve(1, scene.newId(owner >>> 32)));
+        scene.runMillis(5);
+
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
     }
 
     @Test

@@ -174,6 +174,16 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public boolean mayLackRevocations() {
+        return false;
+    }
+
+    @Override
+    public boolean hasRevocationsOf(int server) {
+        return true;
+    }
+
+    @Override
     public Revocations revocations() {
         return Revocations.NONE;
     }

@@ -78,7 +78,46 @@ public final class Admin {
     /** A revocation outlasts its token by a day, as each server judges an expiry by its own clock. */
     private void revoke(Revocation revocation, Call call) {
         long now = TimeUnit.MICROSECONDS.toSeconds(control.loop().wallMicros());
-        submit(new Command.Revoke(revocation, now - TimeUnit.DAYS.toSeconds(1)), "revoked", call);
+        submit(
+                new Command.Revoke(revocation, now - TimeUnit.DAYS.toSeconds(1)),
+                "revoked",
+                new Call(call.confirmation, call.answer.after(done -> answerIfItHoldsEverywhere(done, call.answer))));
+    }
+
+    /** A gateway serves only while it reaches a leader, and has that one's directory. So it takes both out of reach to miss a revocation. */
+    private void answerIfItHoldsEverywhere(Object done, Answer<Object> answer) {
+        gatherStatus(answer.after(status -> {
+            List<Integer> gateways = status.servers().stream()
+                    .filter(server -> !server.up() && server.roles().contains("gateway"))
+                    .map(ClusterStatus.ServerStatus::id)
+                    .toList();
+            List<Integer> groups = status.groups().stream()
+                    .filter(group -> group.group() != Directory.GROUP && group.leader() == 0)
+                    .map(ClusterStatus.GroupStatus::group)
+                    .toList();
+            if (gateways.isEmpty() || groups.isEmpty()) {
+                answer.accept(done);
+            } else {
+                answer.fail(new Problem(
+                        Problem.Code.UNAVAILABLE,
+                        ("the revocation is recorded, but gateways %s and groups %s are out of reach. If they run and reach each other,"
+                                        + " they serve its tokens until they are back; stop those gateways")
+                                .formatted(gateways, groups)));
+            }
+        }));
+    }
+
+    private void gatherStatus(Answer<ClusterStatus> answer) {
+        Directory directory = Objects.requireNonNull(control.copy().latest());
+        survey.gather(
+                directory.layout(),
+                answer.after(replies -> answer.accept(new StatusDigest(
+                                directory,
+                                replies,
+                                control.slowLeaders()::isSlow,
+                                control.paths().cuts(),
+                                new Rooms(directory.layout(), control.paths()))
+                        .status())));
     }
 
     private void dispatch(String command, Order order, Call call) {
@@ -89,16 +128,7 @@ public final class Admin {
         }
         int server = order.server();
         switch (command) {
-            case "status" ->
-                survey.gather(
-                        directory.layout(),
-                        answer.after(replies -> answer.accept(new StatusDigest(
-                                        directory,
-                                        replies,
-                                        control.slowLeaders()::isSlow,
-                                        control.paths().cuts(),
-                                        new Rooms(directory.layout(), control.paths()))
-                                .status())));
+            case "status" -> gatherStatus(answer.after(answer::accept));
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(

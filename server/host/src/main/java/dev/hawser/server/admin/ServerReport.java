@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsTime whether it answers time rounds, if the set of stores counts on it
  * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
- * @param certificateProblem empty unless its certificate has expired, or its new files cannot be used
+ * @param certificateProblem empty unless its certificate has expired, its new files cannot be used, or it cannot renew its keys for tokens
  * @param gateway null if it is no gateway
  */
 public record ServerReport(

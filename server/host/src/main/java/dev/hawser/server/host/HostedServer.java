@@ -31,6 +31,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,15 +83,21 @@ public final class HostedServer {
         var started = new CompletableFuture<Server>();
         Supplier<@Nullable Secret> secret =
                 () -> started.isDone() ? started.join().secret() : null;
-        Authenticator authenticator = security == null
-                ? Authenticator.ALLOW_ALL
+        // A server that is only a store has no lane, and so is never shown a token.
+        JwtAuthenticator tokens = security == null || !config.member().gateway()
+                ? null
                 : keep(opened, new JwtAuthenticator(security, config.data(), secret));
+        Supplier<String> securityProblem =
+                () -> Stream.of(tls == null ? "" : tls.problem(), tokens == null ? "" : tokens.problem())
+                        .filter(problem -> !problem.isEmpty())
+                        .collect(Collectors.joining("; "));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
         warnIfHeapIsTooSmall(CheckpointFolder.bytesOn(disk));
         LiveMeters meters = config.monitor() == null ? null : new LiveMeters();
-        RealWorld world =
-                keep(opened, new RealWorld(config, disk, meters == null ? Meters.NONE : meters, tls, onFailure));
-        Server server = Server.start(settings(config), world, authenticator);
+        RealWorld world = keep(
+                opened,
+                new RealWorld(config, disk, meters == null ? Meters.NONE : meters, tls, securityProblem, onFailure));
+        Server server = Server.start(settings(config), world, tokens == null ? Authenticator.ALLOW_ALL : tokens);
         started.complete(server);
         keep(opened, () -> await(server.halt()));
 
@@ -104,7 +112,8 @@ public final class HostedServer {
             var metrics =
                     new ServerMetrics(server, meters, port, world.mesh().counters(), world.loops(), config.data());
             keep(opened, metrics);
-            BooleanSupplier hasExpired = () -> tls != null && tls.hasExpired();
+            BooleanSupplier admitsNobody =
+                    () -> (tls != null && tls.hasExpired()) || (tokens != null && !tokens.canAcceptAnyToken());
             if (tls != null) {
                 metrics.showCertificate(tls::expiry);
             }
@@ -114,9 +123,9 @@ public final class HostedServer {
                             config.monitor(),
                             metrics::scrape,
                             world::isResponsive,
-                            () -> server.isReady() && !hasExpired.getAsBoolean(),
-                            () -> server.isServing() && !hasExpired.getAsBoolean(),
-                            () -> tls != null && tls.hasExpired() ? tls.problem() : server.timeProblem()));
+                            () -> server.isReady() && !admitsNobody.getAsBoolean(),
+                            () -> server.isServing() && !admitsNobody.getAsBoolean(),
+                            () -> admitsNobody.getAsBoolean() ? securityProblem.get() : server.timeProblem()));
         }
         return server;
     }

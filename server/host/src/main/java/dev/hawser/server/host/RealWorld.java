@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The threads, sockets and files of one server. */
@@ -42,13 +43,19 @@ final class RealWorld implements World, AutoCloseable {
     private final Map<String, NettyLoop> loops = new LinkedHashMap<>();
     private final NettyLoop networkLoop;
     private final NettyMesh mesh;
-    private final @Nullable ServerTls tls;
+    private final Supplier<String> securityProblem;
 
-    RealWorld(ServerConfig config, Disk disk, Meters meters, @Nullable ServerTls tls, Consumer<Throwable> onFailure) {
+    RealWorld(
+            ServerConfig config,
+            Disk disk,
+            Meters meters,
+            @Nullable ServerTls tls,
+            Supplier<String> securityProblem,
+            Consumer<Throwable> onFailure) {
         this.server = config.id();
         this.disk = new TimedDisk(disk, meters);
         this.meters = meters;
-        this.tls = tls;
+        this.securityProblem = securityProblem;
         this.onFailure = onFailure;
         this.networkLoop = newLoop("network");
         this.mesh = new NettyMesh(config, networkLoop, tls);
@@ -122,8 +129,8 @@ final class RealWorld implements World, AutoCloseable {
     }
 
     @Override
-    public String certificateProblem() {
-        return tls == null ? "" : tls.problem();
+    public String securityProblem() {
+        return securityProblem.get();
     }
 
     @Override

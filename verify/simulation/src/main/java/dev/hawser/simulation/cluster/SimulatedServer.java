@@ -48,6 +48,7 @@ public final class SimulatedServer {
     private long earlierThreadMicros;
     private long timeOfDayErrorMicros;
     private Versions versions = Versions.CLUSTER;
+    private Authenticator authenticator = Authenticator.ALLOW_ALL;
     private long heapBytes = Long.MAX_VALUE;
     private long splitAfterMicros = Micros.ofSeconds(ServerSettings.SPLIT_AFTER_SECONDS);
     private HistorySettings history = HistorySettings.DEFAULT;
@@ -69,6 +70,11 @@ public final class SimulatedServer {
 
     static String hostOf(int id) {
         return HOST_PREFIX + id;
+    }
+
+    /** Has the server check tokens from its next start on. */
+    public void secure(Authenticator authenticator) {
+        this.authenticator = authenticator;
     }
 
     public int id() {
@@ -226,7 +232,7 @@ public final class SimulatedServer {
                 .withSplitAfter(splitAfterMicros)
                 .withHeap(heapBytes));
         try {
-            Server server = Server.start(settings, world, Authenticator.ALLOW_ALL);
+            Server server = Server.start(settings, world, authenticator);
             running = server;
             if (member.gateway()) {
                 cluster.links().listen(member.address(), process, new Lanes(server));

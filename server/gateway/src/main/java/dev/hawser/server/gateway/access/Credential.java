@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public interface Credential {
     Credential IRREVOCABLE = revocations -> null;
 
+    Problem EXPIRED = new Problem(Problem.Code.UNAUTHENTICATED, "the token has expired");
+
     /** Returns why it no longer counts, or null if it does. Every session asks at each tick, so this must be quick. */
     @Nullable
     Problem withdrawal(Revocations revocations);

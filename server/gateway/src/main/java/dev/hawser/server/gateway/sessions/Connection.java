@@ -117,6 +117,15 @@ final class Connection implements Link.Listener {
      * goes on: a bulk load has only a few such messages among its large ones, and must keep its session.
      */
     private void takePackets() {
+        if (session != null && inbox.first() != null) {
+            if (services.cannotJudge(session.identity())) {
+                if (!inbox.tryKeep()) {
+                    dismiss(Reception.BEHIND);
+                }
+                return;
+            }
+            session.checkToken();
+        }
         try {
             for (ByteReader in = inbox.first(); in != null; in = inbox.first()) {
                 if (!in.hasMore()) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Reception {
     static final Problem DRAINING = new Problem(Code.TRY_ELSEWHERE, "the gateway is shutting down");
     static final Problem CUT_OFF = new Problem(Code.TRY_ELSEWHERE, "the gateway can reach no group's leader");
+    static final Problem BEHIND =
+            new Problem(Code.TRY_ELSEWHERE, "the gateway has yet to learn which tokens are revoked");
     static final Problem NO_CLUSTER = new Problem(Code.TRY_ELSEWHERE, "the server has not found its cluster yet");
     static final Problem STARTING_AFRESH = new Problem(
             Code.TRY_ELSEWHERE, "the gateway drops its copies, as the cluster has lost a part of its history");

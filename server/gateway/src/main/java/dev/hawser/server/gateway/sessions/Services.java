@@ -7,6 +7,7 @@ import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Commits;
@@ -70,12 +71,17 @@ record Services(
         return identity.credential().withdrawal(catalog.revocations());
     }
 
+    /** Tells whether the identity's token may have been revoked unknown to this gateway. Ask it before {@link #withdrawalOf}. */
+    boolean cannotJudge(Identity identity) {
+        return !identity.credential().equals(Credential.IRREVOCABLE) && catalog.mayLackRevocations();
+    }
+
     private Authenticator.Answer onLoop(Answer<Identity> answer) {
         Answer<Identity> onLoop = answer.on(routes.loop());
         return new Authenticator.Answer() {
             @Override
             public void accept(Identity identity) {
-                Problem withdrawal = withdrawalOf(identity);
+                Problem withdrawal = cannotJudge(identity) ? Reception.BEHIND : withdrawalOf(identity);
                 if (withdrawal == null) {
                     onLoop.accept(identity);
                 } else {

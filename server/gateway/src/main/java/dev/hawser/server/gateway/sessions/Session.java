@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
@@ -277,7 +278,7 @@ final class Session implements Caller, Fetches.Reader {
             dismiss.accept(withdrawal);
         } else if (identity.validForMicros() != Identity.FOREVER
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
-            dismiss.accept(new Problem(Code.UNAUTHENTICATED, "the token has expired"));
+            dismiss.accept(Credential.EXPIRED);
         }
     }
 

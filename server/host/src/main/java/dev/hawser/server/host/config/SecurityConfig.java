@@ -1,7 +1,11 @@
 package dev.hawser.server.host.config;
 
+import java.net.MalformedURLException;
 import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +73,18 @@ public record SecurityConfig(
     }
 
     private static @Nullable URI jwksAddress(Settings settings, String url) {
-        // Whoever can change the keys in transit can sign any token.
-        if (url.matches("(https://[\\w.:\\[\\]-]+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?)(/[\\w./~?=&-]*)?")) {
-            return URI.create(url);
+        try {
+            URI address = new URI(url);
+            URL parts = address.toURL();
+            // Whoever can change the keys in transit can sign any token.
+            boolean isLocal = parts.getProtocol().equals("http")
+                    && List.of("localhost", "127.0.0.1").contains(parts.getHost());
+            if (isLocal
+                    || (parts.getProtocol().equals("https") && !parts.getHost().isEmpty())) {
+                return address;
+            }
+        } catch (URISyntaxException | MalformedURLException | IllegalArgumentException malformed) {
+            // It is refused like any other that is no such address.
         }
         settings.reject(JWKS_URL, "must be an https:// address, or an http:// one on localhost, not " + url);
         return null;

@@ -67,7 +67,6 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     }
 
     private void check(ChannelHandlerContext context, HttpRequest request) {
-        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         boolean isForApi = request.uri().startsWith(HttpApi.PREFIX);
         Throwable flaw = request.decoderResult().cause();
         hasRefused = true;
@@ -83,7 +82,7 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
                     "The address may have " + MAX_ADDRESS_BYTES + " bytes at most");
         } else if (flaw != null) {
             refuse(context, HttpResponseStatus.BAD_REQUEST, "This is not a well-formed HTTP request");
-        } else if (!anyOrigin && origin != null && !LOCAL_ORIGIN.matcher(origin).matches()) {
+        } else if (!anyOrigin && mayBeFromAForeignPage(request)) {
             // Any page that is open in a browser on this machine can reach loopback.
             refuse(context, HttpResponseStatus.FORBIDDEN, "Without security, only pages from localhost may connect");
         } else if (!anyOrigin
@@ -104,6 +103,23 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
             hasRefused = false;
             choose(context.pipeline(), isForApi);
         }
+    }
+
+    /**
+     * A browser names no origin for an image, a frame or a link. To localhost it then says whether another site is behind the request. To
+     * other hosts it says nothing without TLS, so there any request of a browser may be.
+     */
+    private static boolean mayBeFromAForeignPage(HttpRequest request) {
+        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+        if (origin != null) {
+            return !LOCAL_ORIGIN.matcher(origin).matches();
+        }
+        String site = request.headers().get("Sec-Fetch-Site");
+        if (site != null) {
+            return !site.equals("none") && !site.equals("same-origin");
+        }
+        // Every browser's name has this word, and a page cannot change that without naming its origin.
+        return request.headers().get(HttpHeaderNames.USER_AGENT, "").contains("Gecko");
     }
 
     private void choose(ChannelPipeline pipeline, boolean isForApi) {

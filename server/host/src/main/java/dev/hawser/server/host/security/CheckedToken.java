@@ -7,6 +7,7 @@ import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.gateway.access.Credential;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param id empty if the token has none
  * @param issuedAt in seconds since 1970, and 0 if the token does not say
  */
-public record CheckedToken(String subject, String id, String fingerprint, long issuedAt, BooleanSupplier keyCounts)
+public record CheckedToken(
+        String subject, String id, String fingerprint, long issuedAt, Instant expiry, BooleanSupplier keyCounts)
         implements Credential {
     private static final Problem REVOKED = new Problem(Problem.Code.UNAUTHENTICATED, "the token has been revoked");
     private static final Problem KEY_WITHDRAWN =
@@ -39,6 +41,10 @@ public record CheckedToken(String subject, String id, String fingerprint, long i
                 || revocations.cover(Kind.TOKEN_ID, id, issuedAt)
                 || revocations.cover(Kind.FINGERPRINT, fingerprint, issuedAt)) {
             return REVOKED;
+        }
+        // The session counts the token's life down by itself, but does not see the time of day step ahead.
+        if (!Instant.now().isBefore(expiry)) {
+            return EXPIRED;
         }
         return keyCounts.getAsBoolean() ? null : KEY_WITHDRAWN;
     }

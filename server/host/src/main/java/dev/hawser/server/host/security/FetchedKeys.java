@@ -1,6 +1,5 @@
 package dev.hawser.server.host.security;
 
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.ResourceRetriever;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +31,7 @@ final class FetchedKeys implements TokenKeys.Source {
     /** It has three lines: the address, the time of the fetch, and the public keys. */
     private final Path saved;
 
+    private final BooleanSupplier maySave;
     private String savedKeys = "";
     private Instant savedAt = Instant.EPOCH;
 
@@ -39,7 +40,8 @@ final class FetchedKeys implements TokenKeys.Source {
         void take(String keys, Instant fetchedAt) throws IOException;
     }
 
-    FetchedKeys(URI address, Path dataFolder) throws IOException {
+    FetchedKeys(URI address, Path dataFolder, BooleanSupplier maySave) throws IOException {
+        this.maySave = maySave;
         this.address = address.toURL();
         saved = dataFolder.resolve("fetched-token-keys");
     }
@@ -47,7 +49,7 @@ final class FetchedKeys implements TokenKeys.Source {
     @Override
     public String read() throws IOException {
         try {
-            return JWKSet.parse(retriever.retrieveResource(address).getContent())
+            return KeySet.usableKeysOf(retriever.retrieveResource(address).getContent())
                     .toString();
         } catch (ParseException | RuntimeException malformed) {
             throw new IOException(malformed.getMessage(), malformed);
@@ -56,7 +58,7 @@ final class FetchedKeys implements TokenKeys.Source {
 
     @Override
     public void keep(String keys) {
-        if (keys.equals(savedKeys) && Instant.now().isBefore(savedAt.plus(SAVE_PERIOD))) {
+        if (!maySave.getAsBoolean() || (keys.equals(savedKeys) && Instant.now().isBefore(savedAt.plus(SAVE_PERIOD)))) {
             return;
         }
         savedKeys = keys;

@@ -28,27 +28,31 @@ import java.text.ParseException;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks signed tokens on threads of its own, as a signature takes a millisecond and fetching keys much longer. */
+/** Checks signed tokens on threads of its own, as a signature takes a millisecond. */
 public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     private static final int THREADS = 2;
     private static final int MAX_WAITING = 4_096;
+    private static final Problem TOO_MANY =
+            new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway has too many tokens to check.");
 
     private static final JOSEObjectTypeVerifier<SecurityContext> TYPES = new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/at+jwt"), null);
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null);
 
     private final TokenKeys keys;
     private final Roles roles;
     private final DefaultJWTClaimsVerifier<SecurityContext> claims;
-    private final ScheduledExecutorService refresher =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-token-keys", true));
+    private final Semaphore roomToAwaitKeys = new Semaphore(MAX_WAITING);
     private final ExecutorService helloCheckers = newCheckers("hawser-tokens");
 
     /** A renewal costs its sender nothing, and a hello cannot wait long. So they have separate queues. */
@@ -59,7 +63,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     /** The supplier gives null until the server has joined its cluster. Nothing is saved in the folder before that. */
     public JwtAuthenticator(SecurityConfig config, Path dataFolder, Supplier<@Nullable Secret> clusterSecret) {
         this.clusterSecret = clusterSecret;
-        keys = new TokenKeys(config.tokenKeys(), dataFolder);
+        keys = new TokenKeys(config.tokenKeys(), dataFolder, () -> clusterSecret.get() != null);
         roles = config.roles();
         claims = new DefaultJWTClaimsVerifier<>(
                 config.tokenAudience(),
@@ -69,8 +73,6 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
                                 .issuer(config.tokenIssuer())
                                 .build(),
                 Set.of("exp"));
-        long period = TokenKeys.REFRESH_PERIOD.toMillis();
-        var unused = refresher.scheduleWithFixedDelay(keys::refresh, period, period, TimeUnit.MILLISECONDS);
     }
 
     private static ExecutorService newCheckers(String name) {
@@ -102,14 +104,30 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             answer.reject(TOKEN_TOO_LONG);
             return;
         }
+        execute(checkers, answer, () -> check(token, answer, () -> checkAfterAFetch(checkers, token, answer)));
+    }
+
+    /** No thread waits meanwhile, so tokens of known keys pass while the keys' source is silent. */
+    private void checkAfterAFetch(ExecutorService checkers, String token, Answer answer) {
+        if (!roomToAwaitKeys.tryAcquire()) {
+            answer.reject(TOO_MANY);
+            return;
+        }
+        keys.nextFetch().thenRun(() -> {
+            roomToAwaitKeys.release();
+            execute(checkers, answer, () -> check(token, answer, null));
+        });
+    }
+
+    private static void execute(ExecutorService checkers, Answer answer, Runnable check) {
         try {
-            checkers.execute(() -> check(token, answer));
+            checkers.execute(check);
         } catch (RejectedExecutionException full) {
-            answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway has too many tokens to check."));
+            answer.reject(TOO_MANY);
         }
     }
 
-    private void check(String token, Answer answer) {
+    private void check(String token, Answer answer, @Nullable Runnable putOff) {
         Secret secret = clusterSecret.get();
         if (secret == null) {
             answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway has not joined its cluster yet."));
@@ -119,6 +137,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         try {
             SignedJWT parsed = parse(token);
             TYPES.verify(parsed.getHeader().getType(), null);
+            if (putOff != null && keys.needsFetch(parsed.getHeader())) {
+                putOff.run();
+                return;
+            }
             Key signer = signerOf(parsed);
             claims.verify(parsed.getJWTClaimsSet(), null);
             identity = TokenClaims.identity(parsed, () -> keys.include(signer), roles, secret);
@@ -150,9 +172,18 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         return SignedJWT.parse(token);
     }
 
+    public boolean canAcceptAnyToken() {
+        return keys.canAcceptAnyToken();
+    }
+
+    /** Returns what is wrong with the keys, or the empty string. */
+    public String problem() {
+        return keys.problem();
+    }
+
     @Override
     public void close() {
-        refresher.shutdownNow();
+        keys.close();
         helloCheckers.shutdownNow();
         renewalCheckers.shutdownNow();
     }

@@ -26,8 +26,8 @@ public final class TokenClaims {
     static Identity identity(SignedJWT token, BooleanSupplier keyCounts, Roles roles, Secret secret)
             throws ParseException {
         JWTClaimsSet claims = token.getJWTClaimsSet();
-        long validForMicros = Micros.of(
-                Duration.between(Instant.now(), claims.getExpirationTime().toInstant()));
+        Instant expiry = claims.getExpirationTime().toInstant();
+        long validForMicros = Micros.of(Duration.between(Instant.now(), expiry));
         if (validForMicros <= 0) {
             throw new IllegalArgumentException("Expired JWT");
         }
@@ -49,6 +49,7 @@ public final class TokenClaims {
                 claims.getIssueTime() == null
                         ? 0
                         : claims.getIssueTime().toInstant().getEpochSecond(),
+                expiry,
                 keyCounts);
         Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);
         return new Identity(

@@ -1,46 +1,37 @@
 package dev.hawser.server.host.security;
 
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.KeyConverter;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
-import com.nimbusds.jose.proc.JWSKeySelector;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
 import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.server.host.config.StartupException;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Key;
-import java.security.KeyFactory;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.X509EncodedKeySpec;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The public keys that tokens are checked with. They can be added and withdrawn without a restart. */
-final class TokenKeys {
-    /** How often {@link #refresh} must be called, for a withdrawn key's sessions to end within two seconds. */
-    static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
-
+/** The public keys that tokens are checked with. A thread of their own renews them, so they can be added and withdrawn without a restart. */
+final class TokenKeys implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenKeys.class);
 
-    /** No shared secrets, with which every server could sign tokens, and no "none". */
-    private static final Set<JWSAlgorithm> ALGORITHMS =
-            Set.copyOf(Stream.concat(JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
-                    .toList());
+    /** A withdrawn key's sessions must end within two seconds. */
+    private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
+
+    /** How long a token waits for a fetch, and how old the keys may be before that is a problem. */
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
 
     /** How long the last keys serve while their source fails. */
     private static final Duration OUTAGE = Duration.ofDays(1);
@@ -53,32 +44,29 @@ final class TokenKeys {
         default void keep(String text) {}
     }
 
-    private record Parsed(String text, JWSKeySelector<SecurityContext> selector, Set<Key> all) {}
-
+    private final ScheduledExecutorService refresher =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-token-keys", true));
+    private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
     private final URI location;
+    private final boolean isFile;
     private final Source source;
 
-    /** Anybody can present a token, so tokens must not make the server flood an issuer. */
-    private final Duration leastPause;
-
-    private volatile Parsed keys = new Parsed("", (header, context) -> List.of(), Set.of());
+    private volatile CompletableFuture<Void> nextRefresh = firstRefresh;
+    private volatile KeySet keys = KeySet.EMPTY;
     private volatile Instant readAt = Instant.EPOCH;
-    private volatile boolean inUse;
-    private long mayAskAtNanos = System.nanoTime();
-    private boolean failing;
+    private volatile String failure = "";
 
     /** Takes an address or a file with a key set, or a file with one public key in PEM. */
-    TokenKeys(URI location, Path dataFolder) {
+    TokenKeys(URI location, Path dataFolder, BooleanSupplier maySave) {
         this.location = location;
+        isFile = "file".equals(location.getScheme());
         try {
-            if ("file".equals(location.getScheme())) {
+            if (isFile) {
                 source = () -> SavedText.decode(Files.readAllBytes(Path.of(location)));
-                leastPause = Duration.ZERO;
                 take(source.read(), Instant.now());
             } else {
-                var fetched = new FetchedKeys(location, dataFolder);
+                var fetched = new FetchedKeys(location, dataFolder, maySave);
                 source = fetched;
-                leastPause = REFRESH_PERIOD;
                 fetched.recall(this::take);
             }
         } catch (IOException | IllegalArgumentException wrong) {
@@ -87,43 +75,62 @@ final class TokenKeys {
                             + " in PEM: " + wrong.getMessage(),
                     wrong);
         }
+        refresher.scheduleWithFixedDelay(this::refresh, 0, REFRESH_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Returns the keys that may have signed a token. It may block. */
-    List<? extends Key> candidates(JWSHeader header) throws KeySourceException {
-        if (!inUse) {
+    /** Tells whether a token should wait for {@link #nextFetch}, as its key may be new, or the keys are only those from before the start. */
+    boolean needsFetch(JWSHeader header) {
+        return !isFile && (!firstRefresh.isDone() || keys.candidates(header).isEmpty());
+    }
+
+    /** Completes once a fetch has been tried. It causes none, as anybody can present a token, and must not make the server flood an issuer. */
+    CompletableFuture<Void> nextFetch() {
+        return (firstRefresh.isDone() ? nextRefresh : firstRefresh)
+                .copy()
+                .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the keys that may have signed a token. It reads a file again, and never fetches. */
+    List<Key> candidates(JWSHeader header) throws KeySourceException {
+        if (isFile) {
             read();
-            inUse = true;
-        } else if (leastPause.isZero()
-                || keys.selector.selectJWSKeys(header, null).isEmpty()) {
-            readForAToken();
         }
-        if (Instant.now().isAfter(readAt.plus(OUTAGE))) {
+        if (isOlderThan(OUTAGE)) {
             throw new KeySourceException("no keys have come from " + location);
         }
-        return keys.selector.selectJWSKeys(header, null);
+        return keys.candidates(header);
     }
 
     /** Tells whether the source had the key when it last answered. It never blocks. */
     boolean include(Key key) {
-        return keys.all.contains(key);
+        return keys.all().contains(key);
     }
 
-    /** Reads the keys again, if this server has ever been shown a token. */
-    void refresh() {
-        if (inUse) {
-            read();
-        }
+    boolean canAcceptAnyToken() {
+        return !isOlderThan(OUTAGE) && !keys.all().isEmpty();
     }
 
-    private void readForAToken() {
-        synchronized (source) {
-            if (System.nanoTime() - mayAskAtNanos < 0) {
-                return;
-            }
-            mayAskAtNanos = System.nanoTime() + leastPause.toNanos();
+    /** Returns what an operator should know of the keys, or the empty string. */
+    String problem() {
+        String cause = failure.isEmpty() ? "" : ": " + failure;
+        if (!canAcceptAnyToken()) {
+            return "it accepts no token, as it has no usable key from " + location + cause;
         }
+        return isOlderThan(PATIENCE) && firstRefresh.isDone()
+                ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
+                        .formatted(readAt.plus(OUTAGE), location, cause)
+                : "";
+    }
+
+    private boolean isOlderThan(Duration age) {
+        return Instant.now().isAfter(readAt.plus(age));
+    }
+
+    private void refresh() {
+        CompletableFuture<Void> awaited = nextRefresh;
+        nextRefresh = new CompletableFuture<>();
         read();
+        awaited.complete(null);
     }
 
     private synchronized void read() {
@@ -131,19 +138,19 @@ final class TokenKeys {
             String text = source.read();
             take(text, Instant.now());
             source.keep(text);
-            failing = false;
-        } catch (IOException failure) {
-            if (!failing) {
-                LOG.warn("Cannot use {}, so its earlier keys count for up to a day: {}", location, failure.toString());
+            failure = "";
+        } catch (IOException failed) {
+            if (failure.isEmpty()) {
+                LOG.warn("Cannot use {}, so its earlier keys count for up to a day: {}", location, failed.toString());
             }
-            failing = true;
+            failure = failed.toString();
         }
     }
 
     private void take(String text, Instant at) throws IOException {
         try {
-            if (text.isEmpty() || !text.equals(keys.text)) {
-                keys = parse(text);
+            if (text.isEmpty() || !text.equals(keys.text())) {
+                keys = KeySet.parse(text);
             }
             readAt = at;
         } catch (ParseException | GeneralSecurityException | RuntimeException wrong) {
@@ -151,27 +158,8 @@ final class TokenKeys {
         }
     }
 
-    private static Parsed parse(String text) throws ParseException, GeneralSecurityException {
-        if (text.contains("BEGIN PUBLIC KEY")) {
-            Key key = parsePem(text);
-            return new Parsed(
-                    text,
-                    (header, context) -> ALGORITHMS.contains(header.getAlgorithm()) ? List.of(key) : List.of(),
-                    Set.of(key));
-        }
-        JWKSet set = JWKSet.parse(text).toPublicJWKSet();
-        return new Parsed(
-                text,
-                new JWSVerificationKeySelector<>(ALGORITHMS, new ImmutableJWKSet<>(set)),
-                Set.copyOf(KeyConverter.toJavaKeys(set.getKeys())));
-    }
-
-    private static Key parsePem(String text) throws GeneralSecurityException {
-        var encoded = new X509EncodedKeySpec(Base64.getMimeDecoder().decode(text.replaceAll("-----[A-Z ]+-----", "")));
-        try {
-            return KeyFactory.getInstance("RSA").generatePublic(encoded);
-        } catch (InvalidKeySpecException notRsa) {
-            return KeyFactory.getInstance("EC").generatePublic(encoded);
-        }
+    @Override
+    public void close() {
+        refresher.shutdownNow();
     }
 }

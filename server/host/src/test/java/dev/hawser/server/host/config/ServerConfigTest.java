@@ -2,6 +2,7 @@ package dev.hawser.server.host.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServerConfigTest {
     private static final String MINIMAL = "id = 1\ndata = 'data'\n";
@@ -70,6 +73,26 @@ class ServerConfigTest {
         assertThatThrownBy(() -> load(provider, Map.of())).hasMessageContaining("'security.token-audience' is missing");
         assertThatThrownBy(() -> load(provider + "security.token-audience = 'port'", Map.of()))
                 .hasMessageNotContaining("audience");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://login.example/jwk/token@system.example, true",
+        "https://login.example/a%20b/c:d?e=f+g, true",
+        "https://my_login:8443/keys, true",
+        "https://[::1]:8443, true",
+        "http://localhost:8080/a@b, true",
+        "http://localhost@login.example/keys, false",
+        "http://localhost.example/keys, false",
+        "https:///keys, false",
+        "https://login.example/a b, false",
+        "file:///keys, false",
+        "keys, false"
+    })
+    void anAddressOfKeysIsAnyThatNobodyCanChangeInTransit(String address, boolean isTaken) {
+        Throwable mistakes = catchThrowable(() -> load(MINIMAL + "security.jwks-url = '" + address + "'", Map.of()));
+
+        assertThat(mistakes.toString().contains("must be an https:// address")).isEqualTo(!isTaken);
     }
 
     @Test

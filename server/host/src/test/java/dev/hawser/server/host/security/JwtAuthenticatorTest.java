@@ -3,6 +3,7 @@ package dev.hawser.server.host.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSSigner;
@@ -35,6 +36,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
@@ -48,6 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class JwtAuthenticatorTest {
@@ -261,6 +265,100 @@ class JwtAuthenticatorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"kty\":\"EC\",\"crv\":\"BP-256\",\"use\":\"enc\",\"x\":\"AA\",\"y\":\"AA\"}",
+                "{\"kty\":\"RSA\",\"use\":\"sig\",\"key_ops\":[\"encrypt\"],\"n\":\"AQAB\",\"e\":\"AQAB\"}",
+                "{\"kty\":\"RSA\"}",
+                "7",
+                "null"
+            })
+    void aKeyThatCannotBeUsedIsSkipped(String odd) throws Exception {
+        ECKey next = newKey();
+        Files.writeString(keyFile, "{\"keys\":[" + odd + "," + next.toPublicJWK() + "]}");
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+
+        try (var provider = new StandInProvider(odd, next.toPublicJWK())) {
+            restartWith(provider.address());
+            assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+        }
+    }
+
+    @Test
+    void aGatewayWithoutClientsHearsOfAWithdrawnKey() throws Exception {
+        ECKey next = newKey();
+        try (var provider = new StandInProvider(key.toPublicJWK())) {
+            restartWith(provider.address());
+            assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+            restartWith(provider.address());
+
+            provider.publish(next.toPublicJWK());
+            assertThat(provider.isFetched()).isTrue();
+        }
+
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+    }
+
+    @Test
+    void tokensOfUnknownKeysHoldUpNoOthersWhileTheProviderIsSilent() throws Exception {
+        try (var provider = new StandInProvider(key.toPublicJWK())) {
+            restartWith(provider.address());
+            String good = sign(claims(), key);
+            String unknown = sign(claims(), newKey());
+            assertThat(check(good)).isInstanceOf(Identity.class);
+
+            provider.fallSilent();
+            var unused = begin(unknown);
+            Thread.sleep(1_100);
+            var alsoUnused = begin(unknown);
+
+            // Neither fetch has been given up by then.
+            assertThat(begin(good)).succeedsWithin(Duration.ofMillis(800)).isInstanceOf(Identity.class);
+        }
+    }
+
+    @Test
+    void aGatewayWithoutKeysSaysSo() throws Exception {
+        assertThat(authenticator.canAcceptAnyToken()).isTrue();
+
+        Files.writeString(keyFile, "{\"keys\":[7]}");
+
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        assertThat(authenticator.canAcceptAnyToken()).isFalse();
+        assertThat(authenticator.problem()).contains("no usable key");
+    }
+
+    @Test
+    void aTokenExpiresByTheTimeOfDayAfterItsCheckToo() throws Exception {
+        Date expiry = inSeconds(3);
+        Identity crane = (Identity) check(sign(claims().expirationTime(expiry), key));
+        assertThat(crane.credential().withdrawal(Revocations.NONE)).isNull();
+
+        Thread.sleep(3_000);
+
+        assertThat(crane.credential().withdrawal(Revocations.NONE)).isNotNull();
+    }
+
+    @Test
+    void headersAreTakenAsProvidersWriteThem() throws Exception {
+        var header = new JWSHeader.Builder(JWSAlgorithm.ES256)
+                .keyID(key.getKeyID())
+                .type(new JOSEObjectType("application/jwt"))
+                .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]));
+        var token = new SignedJWT(header.build(), claims().build());
+        token.sign(new ECDSASigner(key));
+
+        assertThat(check(token.serialize())).isInstanceOf(Identity.class);
+    }
+
+    private void restartWith(URI keys) {
+        authenticator.close();
+        authenticator = authenticator(keys);
+    }
+
     private void writePem(ECKey signer) throws IOException, JOSEException {
         String encoded =
                 Base64.getMimeEncoder().encodeToString(signer.toPublicKey().getEncoded());
@@ -268,6 +366,10 @@ class JwtAuthenticatorTest {
     }
 
     private Object check(String token) {
+        return begin(token).join();
+    }
+
+    private CompletableFuture<Object> begin(String token) {
         var result = new CompletableFuture<Object>();
         authenticator.authenticate(token, new Authenticator.Answer() {
             @Override
@@ -280,7 +382,7 @@ class JwtAuthenticatorTest {
                 result.complete(problem.code());
             }
         });
-        return result.join();
+        return result;
     }
 
     private JwtAuthenticator authenticator(URI keys) {
