@@ -55,6 +55,9 @@ public final class Reception {
         if (catalog.cluster() == 0) {
             return NO_CLUSTER;
         }
+        if (hub.isBehind()) {
+            return BEHIND;
+        }
         return hub.isInTouch() ? null : CUT_OFF;
     }
 

@@ -311,9 +311,9 @@ class JwtAuthenticatorTest {
             assertThat(check(good)).isInstanceOf(Identity.class);
 
             provider.fallSilent();
-            var unused = begin(unknown);
+            begin(unknown);
             Thread.sleep(1_100);
-            var alsoUnused = begin(unknown);
+            begin(unknown);
 
             // Neither fetch has been given up by then.
             assertThat(begin(good)).succeedsWithin(Duration.ofMillis(800)).isInstanceOf(Identity.class);
