@@ -1,41 +1,86 @@
 #!/usr/bin/env python3
-"""Writes the index of this folder and docs/known-issues.md from the pages here. Run it after changing a page."""
+"""Writes the index of this folder and the README's known issues from the pages here. Run it after changing a page."""
+import argparse
+import os
 import pathlib
 import re
+import sys
 
-HARMS = ['lost data', 'wrong answer', 'crash', 'security', 'hang', 'broken promise']
+HARMS = ['lost data', 'wrong answer', 'security', 'crash', 'hang', 'broken promise']
 OPEN = ['open', 'partly fixed']
 HEAD = re.compile(r'# (?P<title>.+)\n\nReports: (?P<reports>.+?)\. Harm: (?P<harm>.+?)\. State: (?P<state>.+?)\.\n')
 FOR_USERS = re.compile(r'\*\*For users\.\*\* (.+?)(?:\n\n|\n?\Z)', re.S)
+KNOWN_ISSUES = re.compile(r'(?<=\| Harm \| What happens \|\n\|---\|---\|\n)(\|.*\n)*')
+EXPECTED_FAILURE = re.compile(
+    r'@ExpectedToFail\b(?:\(\s*(?:value = )?"journal/bugs/([^"]+)")?'
+    r'|(?:// journal/bugs/(\S+)\s+)?\b(?:test|it)\.fails\b')
 
-here = pathlib.Path(__file__).resolve().parent
-bugs = []
-for page in sorted(here.glob('*.md')):
-    if page.name != 'README.md':
-        text = page.read_text()
-        head = HEAD.match(text)
-        assert head and head['harm'] in HARMS, f'{page.name} does not begin like the other pages'
-        assert '**Found by**' in text, f'{page.name} does not say who found the bug'
-        bug = dict(head.groupdict(), page=page.name)
-        if bug['state'] in OPEN:
-            for_users = FOR_USERS.search(text)
-            assert for_users, f'{page.name} is open, and says nothing for users'
-            bug['for_users'] = ' '.join(for_users[1].split())
-        bugs.append(bug)
-bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
+HERE = pathlib.Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+Bug = dict[str, str]
 
-rows = ''.join('| [{title}]({page}) | {reports} | {harm} | {state} |\n'.format(**bug) for bug in bugs)
-(here / 'README.md').write_text(
-    '# Bugs\n\n'
-    'One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix'
-    ' with what that cost, and its test. The ids are those of the reviews that reported them.\n'
-    'A bug that is open has a line among the'
-    ' [known issues](../../docs/known-issues.md). `index.py` writes both that list and this one.\n\n'
-    f'| Bug | Reports | Harm | State |\n|---|---|---|---|\n{rows}')
 
-issues = ''.join(
-    '- {for_users} ([{harm}](../journal/bugs/{page}))\n'.format(**bug) for bug in bugs if 'for_users' in bug)
-(here.parent.parent / 'docs/known-issues.md').write_text(
-    '# Known issues\n\n'
-    'These bugs are open, worst first. Each link names the harm, and leads to what is known.'
-    f' Another page lists the [limits](limits.md#limits-of-the-design) that break no promise.\n\n{issues}')
+def read(page: pathlib.Path) -> Bug:
+    text = page.read_text('utf-8')
+    head = HEAD.match(text)
+    assert head and head['harm'] in HARMS, f'{page.name} does not begin like the other pages'
+    assert '**Found by**' in text, f'{page.name} does not say who found the bug'
+    bug = dict(head.groupdict(), page=page.name)
+    if bug['state'] in OPEN:
+        for_users = FOR_USERS.search(text)
+        assert for_users, f'{page.name} is open, and says nothing for users'
+        bug['for_users'] = ' '.join(for_users[1].split())
+    return bug
+
+
+def index(bugs: list[Bug]) -> str:
+    rows = ''.join('| [{title}]({page}) | {reports} | {harm} | {state} |\n'.format(**bug) for bug in bugs)
+    return (
+        '# Bugs\n\n'
+        'One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its'
+        ' fix with what that cost, and its test. The ids are those of the reviews that reported them.\n'
+        'A bug that is open has a test that is expected to fail and names its page, and a line among the'
+        ' [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.\n\n'
+        f'| Bug | Reports | Harm | State |\n|---|---|---|---|\n{rows}')
+
+
+def readme(open_bugs: list[Bug]) -> str:
+    rows = ''.join('| [{harm}](journal/bugs/{page}) | {for_users} |\n'.format(**bug) for bug in open_bugs)
+    text, tables = KNOWN_ISSUES.subn(lambda _: rows, (ROOT / 'README.md').read_text('utf-8'), 1)
+    assert tables, 'the README has no table of known issues'
+    return text
+
+
+def pages_of_expected_failures() -> set[str]:
+    pages = set()
+    for folder, subfolders, names in os.walk(ROOT):
+        subfolders[:] = set(subfolders) - {'.git', 'journal', 'node_modules', 'target', 'dist'}
+        for name in names:
+            if name.endswith(('.java', '.kt', '.ts', '.tsx')):
+                for mark in EXPECTED_FAILURE.finditer(pathlib.Path(folder, name).read_text('utf-8')):
+                    pages.add(mark[1] or mark[2] or f'nothing, in {name}')
+    return pages
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument('--check', action='store_true', help='write nothing, and fail if anything would change')
+    check = parser.parse_args().check
+
+    bugs = [read(page) for page in sorted(HERE.glob('*.md')) if page.name != 'README.md']
+    bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
+    open_bugs = [bug for bug in bugs if bug['state'] in OPEN]
+    open_pages = {bug['page'] for bug in open_bugs}
+    shown = pages_of_expected_failures()
+    faults = [f'{page} is open, and no expected failure names it.' for page in sorted(open_pages - shown)]
+    faults += [f'An expected failure names {page}, which is no open bug.' for page in sorted(shown - open_pages)]
+    for path, text in {HERE / 'README.md': index(bugs), ROOT / 'README.md': readme(open_bugs)}.items():
+        if not check:
+            path.write_text(text, 'utf-8')
+        elif path.read_text('utf-8') != text:
+            faults.append(f'{path.relative_to(ROOT)} is out of date. Run journal/bugs/index.py.')
+    sys.exit('\n'.join(faults) or None)
+
+
+if __name__ == '__main__':
+    main()
