@@ -40,7 +40,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [calls-that-destroy](calls-that-destroy.md) | Which plain calls destroyed data in silence, and what do they do now? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | [lookups](lookups.md) | How is data used without opening it, and indexed? |
-| [leases](leases.md) | How is a lease kept without commits? |
+| [leases](leases.md) | How is a lease kept without commits, and who counts its silence? |
 | [ranges](ranges.md) | How is a range of a share opened? |
 | [timing-each-call](timing-each-call.md) | Does any call grow faster than its job? |
 | [http](http.md) | How is HTTP served without a third client? |

@@ -4,6 +4,7 @@ import { Requests } from './connection/requests.js';
 import type { SocketOpener } from './connection/socket.js';
 import type { Tokens } from './connection/tokens.js';
 import { errorFor, refusalFor } from './errors.js';
+import { LeaseKeeper } from './lease-keeper.js';
 import type { ShortcutAnswer } from './shortcut/shortcut.js';
 import { type ShortcutListener, type ShortcutPolicy, Shortcuts } from './shortcut/shortcuts.js';
 import { Calls } from './transaction/calls.js';
@@ -25,10 +26,9 @@ export class Engine implements ConnectionListener, ShortcutListener {
   readonly tickListeners = new Listeners();
   /** They are called at once, while the latest snapshot still has the share. */
   readonly beforeDeletion = new Set<() => void>();
-  /** They are called while the connection can still send. */
-  readonly beforeClose = new Set<() => void>();
   readonly connection: Connection;
   readonly requests: Requests;
+  readonly leases: LeaseKeeper;
   readonly openings: Openings;
   readonly calls: Calls;
 
@@ -41,6 +41,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   constructor(urls: readonly string[], openSocket: SocketOpener, tokens: Tokens, shortcutPolicy: ShortcutPolicy) {
     this.connection = new Connection(urls, openSocket, tokens, this, shortcutPolicy === 'toAnyGateway');
     this.requests = new Requests(this.connection);
+    this.leases = new LeaseKeeper(this.connection, this.requests);
     this.openings = new Openings(this.connection, this.requests, this.views, () => this.#intake.tellMainSession());
     this.#intake = new Intake(
       this.views,
@@ -124,6 +125,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'moved':
         return this.#onMoved(message);
       case 'pulse':
+        this.leases.doWhatIsDue();
         return this.#outages.onPulse(message);
       case 'holdBack':
         return this.calls.admission.holdBack();
@@ -195,6 +197,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.views.downloads.forgetOld();
     this.openings.advance();
     this.calls.onTick();
+    this.leases.doWhatIsDue();
     this.tickListeners.notify();
   }
 
@@ -210,6 +213,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.requests.onWelcome();
     this.openings.advance();
     this.calls.onWelcome();
+    this.leases.onWelcome();
     this.#endConnecting?.();
   }
 

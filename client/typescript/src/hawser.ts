@@ -136,7 +136,7 @@ export class Hawser extends Handle {
    *
    * Its collections work in transactions and in `fetch`. Each read of a key, or of a page of a range, takes a round trip to the share's
    * leader, after which the body starts again. A blind write takes none. In a transaction these reads are of its snapshot, and are checked
-   * like any other. Snapshots, watchers and `awaitChange` need the share open. While it is, transactions read the local copy.
+   * like any other. Snapshots and watchers need the share open. While it is, transactions read the local copy.
    */
   async remote(name: string): Promise<Share> {
     requireSendable([name]);
@@ -472,7 +472,7 @@ export class Hawser extends Handle {
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
     const { connection, ids } = this.#engine;
-    this.#engine.beforeClose.forEach((close) => close());
+    this.#engine.leases.closeAll();
     const last = ids.lastAcknowledgement();
     if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
     connection.close('The connection has been closed.');

@@ -3,7 +3,8 @@ import type { Engine } from './engine.js';
 import { LeaseLostError } from './errors.js';
 import { Handle } from './handle.js';
 import { bytesOfKey } from './kernel/keys.js';
-import type { Transaction } from './transaction/draft.js';
+import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
+import { Draft, type Transaction } from './transaction/draft.js';
 import { describeKey, KEY_CODECS, LEASE_NOTES } from './values/collection-keys.js';
 import { ShareIdentity } from './view/share-identity.js';
 import type { ReadContext } from './view/snapshot.js';
@@ -12,7 +13,6 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 const MIN_TTL_MS = 2000;
 const MAX_TTL_MS = 86_400_000;
 const MAX_KEY_BYTES = 500;
-const WORDS_PER_TTL = 8;
 
 /**
  * A claim on one key of a map, whose entry ends with this process. While the lease is open the connection keeps it alive, which takes no
@@ -23,10 +23,11 @@ const WORDS_PER_TTL = 8;
 export class Lease<V> extends Handle {
   readonly #map: SharedMap<unknown, V>;
   readonly #key: unknown;
-  readonly #notes: SharedMap<string, { token: number | bigint; ttlMs: number }>;
+  readonly #notes: SharedMap<string, LeaseNote>;
   readonly #noteKey: string;
   readonly #token = crypto.getRandomValues(new BigInt64Array(1))[0]!;
-  #end: (() => void) | undefined;
+  readonly #keeper: LeaseKeeper;
+  readonly #kept: KeptLease;
 
   /** @internal */
   constructor(
@@ -43,27 +44,16 @@ export class Lease<V> extends Handle {
     if (entry.key.length > MAX_KEY_BYTES)
       throw new RangeError(`A lease's key takes at most ${MAX_KEY_BYTES} bytes with its map's name.`);
     [this.#map, this.#key, this.#noteKey] = [map, key, bytesToHex(bytesOfKey(entry.key))];
-    this.#notes = new SharedMap(new ShareIdentity(entry.share, entry.generation, true), LEASE_NOTES, KEY_CODECS.string);
-
-    const word = { kind: 'keepLease', share: entry.share, token: this.#token } as const;
-    let dueAtMs = 0;
-    const keep = () => {
-      if (performance.now() < dueAtMs) return;
-      dueAtMs = performance.now() + ttlMs / WORDS_PER_TTL;
-      engine.connection.send({ ...word, ends: false });
-    };
-    const [stopKeeping, close] = [engine.tickListeners.add(keep), () => this.close()];
-    engine.beforeClose.add(close);
-    this.#end = () => {
-      stopKeeping();
-      engine.beforeClose.delete(close);
-      engine.connection.sendAtOnce({ ...word, ends: true });
-    };
+    const share = new ShareIdentity(entry.share, entry.generation, true);
+    this.#notes = new SharedMap(share, LEASE_NOTES, KEY_CODECS.string);
+    this.#keeper = engine.leases;
+    this.#kept = { share, note: this.#notes.ref(this.#noteKey).key, token: this.#token, ttlMs };
+    this.#keeper.keep(this.#kept);
   }
 
   /** Puts the value, unless the key has an entry that is not this lease's, and tells whether it has. A lease that was lost can be acquired again. */
   tryAcquire(tx: Transaction, value: V): boolean {
-    if (!this.#end) throw new TypeError('The lease has been closed.');
+    if (!this.#keeper.isOpen(this.#kept)) throw new TypeError('The lease has been closed.');
     if (!this.isHeld(tx)) {
       if (this.#map.has(tx, this.#key)) return false;
       this.#notes.overwrite(tx, this.#noteKey, { token: this.#token, ttlMs: this.ttlMs });
@@ -79,18 +69,27 @@ export class Lease<V> extends Handle {
 
   isHeld(context: ReadContext): boolean {
     const note = this.#map.has(context, this.#key) ? this.#notes.get(context, this.#noteKey) : undefined;
-    return note !== undefined && BigInt(note.token) === this.#token;
+    if (note === undefined) return false;
+    if (BigInt(note.token) === this.#token) return true;
+    if (context instanceof Draft) this.#disown(context);
+    return false;
+  }
+
+  /** The leader takes a transaction that has read a note for its holder's, unless it also guards the note. */
+  #disown(tx: Transaction): void {
+    const { share, note } = this.#kept;
+    const writer = tx.writer(share.name, share);
+    if (writer.writesTo(note).length === 0) writer.guard({ kind: 'presence', key: note, present: true });
   }
 
   /** Lets the transaction commit only while this lease is held, and otherwise throws a `LeaseLostError`. */
   require(tx: Transaction): void {
-    if (!this.#end || !this.isHeld(tx))
+    if (!this.#keeper.isOpen(this.#kept) || !this.isHeld(tx))
       throw new LeaseLostError(this.#map.share, describeKey(this.#map.ref(this.#key).key));
   }
 
   /** Gives the lease up for good. Its entry is deleted a moment later. */
   close(): void {
-    this.#end?.();
-    this.#end = undefined;
+    this.#keeper.close(this.#kept);
   }
 }

@@ -141,7 +141,7 @@ export function usePresence<K, V>(
   const entry = map.ref(key);
   const { value: lease, error } = useOpened(
     async () => hawser.lease(map, key, { ttlMs }),
-    [hawser, entry.share, entry.key, ttlMs],
+    [hawser, entry.share, entry.generation, entry.key, ttlMs],
   );
   const isHeld = useLiveQuery(hawser, (now) => lease?.isHeld(now), [lease]) ?? false;
   const isTaken = useLiveQuery(hawser, (now) => map.has(now, key), [lease]);

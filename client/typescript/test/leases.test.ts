@@ -1,4 +1,4 @@
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { LeaseLostError } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
@@ -38,4 +38,69 @@ test('a lease on a share that is not open outlasts one whose holder is never hea
 
   expect(controllers.keys(hawser.snapshot())).toEqual(['A']);
   expect(() => hawser.lease(controllers, 'C', { ttlMs: 5 })).toThrow(RangeError);
+});
+
+// journal/bugs/the-end-of-a-lease-deletes-anothers-value.md
+test("a rival's put ends the lease, and outlasts its holder", async () => {
+  const [first, second] = [await controller('leases/forced'), await controller('leases/forced')];
+  const witness = first.hawser.lease(first.controllers, 'QC2');
+  await first.hawser.transact((tx) => [first.lease, witness].forEach((lease) => lease.acquire(tx, 'first')));
+
+  await second.hawser.transact((tx) => {
+    if (!second.lease.tryAcquire(tx, 'second')) second.controllers.put(tx, 'QC1', 'forced');
+  });
+  expect(await first.hawser.transact((tx) => first.lease.isHeld(tx))).toBe(false);
+  first.hawser.close();
+
+  await expect.poll(() => second.controllers.keys(second.hawser.snapshot())).not.toContain('QC2');
+  expect(await second.hawser.transact((tx) => second.controllers.get(tx, 'QC1'))).toBe('forced');
+});
+
+// journal/bugs/a-hidden-tab-loses-its-leases.md
+test('a page whose timer has stopped keeps its lease', async () => {
+  const { hawser, controllers } = await controller('leases/hidden');
+  vi.useFakeTimers({ toFake: ['setInterval'] });
+  onTestFinished(() => void vi.useRealTimers());
+  const hidden = await controller('leases/hidden');
+  vi.useRealTimers();
+  const kept = hidden.hawser.lease(hidden.controllers, 'A', { ttlMs: 4000 });
+  await hidden.hawser.transact((tx) => kept.acquire(tx, 'alive'));
+  const notes = (await hawser.open('leases/hidden')).map('$leases');
+  await hawser.transact((tx) => {
+    controllers.put(tx, 'B', 'dead');
+    notes.put(tx, Buffer.from(controllers.ref('B').key).toString('hex'), { token: 7, ttlMs: 5500 });
+  });
+
+  await expect.poll(() => controllers.keys(hawser.snapshot())).not.toContain('B');
+
+  expect(controllers.keys(hawser.snapshot())).toEqual(['A']);
+});
+
+// journal/bugs/a-closed-lease-outlives-a-planned-change.md
+test('a lease ends though its close was lost with the link', async () => {
+  const { hawser, controllers } = await controller('leases/lost');
+  const [holder, proxy] = await cluster.connectByProxy();
+  const lease = holder.lease((await holder.open('leases/lost')).map('controllers'), 'QC1', { ttlMs: 3_600_000 });
+  await holder.transact((tx) => lease.acquire(tx, 'holder'));
+
+  proxy.cut();
+  lease.close();
+  proxy.heal();
+
+  await expect.poll(() => hawser.transact((tx) => controllers.has(tx, 'QC1'))).toBe(false);
+});
+
+// journal/bugs/acquire-does-not-wait-in-an-unopened-share.md
+test('acquire waits in a share that is not open', async () => {
+  const first = await controller('leases/remote');
+  await first.hawser.transact((tx) => first.lease.acquire(tx, 'first'));
+  const standby = await cluster.connect();
+  const lease = standby.lease((await standby.remote('leases/remote')).map('controllers'), 'QC1');
+
+  await standby.transact((tx) => {
+    if (tx.run > 2) first.lease.close();
+    lease.acquire(tx, 'standby');
+  });
+
+  expect(await standby.transact((tx) => lease.isHeld(tx))).toBe(true);
 });

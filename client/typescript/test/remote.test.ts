@@ -114,7 +114,14 @@ test('an append needs no copy, and ends with its share', async () => {
 
   await append();
   expect(await owner.transact((tx) => share.queue('events').poll(tx))).toBe('moved');
-  await expect(stranger.transact((tx) => remote.queue('events').take(tx))).rejects.toThrow(/Open it to wait/);
+  let runs = 0;
+  const taken = stranger.transact((tx) => {
+    runs = tx.run;
+    return remote.queue('events').take(tx);
+  });
+  await expect.poll(() => runs).toBeGreaterThan(1);
+  await append();
+  expect(await taken).toBe('moved');
 
   await owner.delete('remote/events');
   await expect(append()).rejects.toThrow(ShareDeletedError);
@@ -145,4 +152,21 @@ test('a unique index finds a container, and names it to a second writer', async 
     reason: 'duplicate',
     conflict: { share: 'indexed/1', key: 'slots/7' },
   });
+});
+
+// journal/bugs/a-take-beside-an-unopened-share-throws.md
+test('a body waits for an open share after it has written to one that is not', async () => {
+  const { stranger, remote } = await twoOn('remote/log');
+  const jobs = (await stranger.create('remote/jobs')).queue<string>('jobs');
+  let hasLooked = false;
+
+  const taken = stranger.transact((tx) => {
+    remote.counter('taken').add(tx, 1);
+    hasLooked = true;
+    return jobs.take(tx);
+  });
+  await expect.poll(() => hasLooked).toBe(true);
+  await stranger.transact((tx) => jobs.append(tx, 'lift'));
+
+  expect(await taken).toBe('lift');
 });

@@ -16,7 +16,7 @@ export interface Transaction extends ReadContext {
   readonly id: TransactionId;
   /** Counts the runs of the body, from 1. */
   readonly run: number;
-  /** Ends this run, and starts the next when something that it has read changes. */
+  /** Ends this run, and starts the next when something that it has read changes. With a share that is not open, it looks again and again. */
   awaitChange(): never;
   /** Returns the run's snapshot, without its writes. The commit is not checked against what is read there, so use it only to search. */
   unchecked(): ReadContext;
@@ -44,6 +44,10 @@ export class TrackedReads implements ReadContext {
     return this.snapshot.time;
   }
 
+  get freshAt(): Snapshot['freshAt'] {
+    return this.snapshot.freshAt;
+  }
+
   /** The share in which a read met a doubt. It is recorded as well as thrown, since a body may swallow the error. */
   get inDoubt(): ShareWriter | undefined {
     return [...this.writers.values()].find((writer) => writer.doubtful !== undefined);
@@ -69,16 +73,20 @@ export class TrackedReads implements ReadContext {
 
   /** Moves to any snapshot that has the same shares, and returns its reads. */
   rebase(snapshot: Snapshot): ShareWriter[] {
-    for (const [share, writer] of this.writers) writer.moveTo(snapshot.copyOf(share));
+    for (const [share, writer] of this.#writersOfOpenShares()) writer.moveTo(snapshot.copyOf(share));
     this.snapshot = snapshot;
     return [...this.writers.values()];
+  }
+
+  #writersOfOpenShares(): [string, ShareWriter][] {
+    return [...this.writers].filter(([, writer]) => !(writer instanceof RemoteWriter));
   }
 
   #isOutdatedBy(later: Snapshot): boolean {
     for (const share of this.unavailable) if (!later.unavailableShares.includes(share)) return true;
     for (const share of this.#notOpen)
       if (later.copies.has(share) || later.unavailableShares.includes(share)) return true;
-    for (const [share, writer] of this.writers) {
+    for (const [share, writer] of this.#writersOfOpenShares()) {
       const copy = later.copies.get(share);
       if (!copy || copy.id !== writer.base.id || writer.isOutdatedBy(copy)) return true;
     }
@@ -147,11 +155,6 @@ export class Draft extends TrackedReads implements Transaction {
   }
 
   awaitChange(): never {
-    const remote = this.remoteWriters.find((writer) => writer.toPart().reads.length > 0);
-    if (remote)
-      throw new TypeError(
-        `Share '${remote.base.name}' is not open, so this process hears of no change to it. Open it to wait for one.`,
-      );
     this.awaitsChange = true;
     throw new Error('This run of the transaction has ended, to wait for a change. A body must not catch this.');
   }

@@ -91,7 +91,7 @@ public interface Hawser extends AutoCloseable {
      *
      * <p>Its collections work in transactions and in {@link #fetch}. Each read of a key, or of a page of a range, takes a round trip to the
      * share's leader, and a blind write takes none. In a transaction these reads are of its snapshot, and are checked like any other.
-     * Snapshots, watchers and {@link Transaction#awaitChange} need the share open. While it is, transactions read the local copy.
+     * Snapshots and watchers need the share open. While it is, transactions read the local copy.
      *
      * @throws NoSuchShareException if it was never created, or has been deleted
      */

@@ -37,8 +37,8 @@ public interface Transaction extends ReadContext {
     /**
      * Drops this run's writes, and runs the body again once something that it has read changes. If nothing does by the
      * deadline, the transaction is aborted as {@link AbortReason#NOTHING_CHANGED}, or refused as {@link RefusalReason#STALE_VIEW}
-     * if what it read could not be confirmed as current. This call never returns; its type
-     * allows {@code return tx.awaitChange()}.
+     * if what it read could not be confirmed as current. A body that has read a share which is not open runs again about three times a
+     * second, to look for a change. This call never returns; its type allows {@code return tx.awaitChange()}.
      */
     @SuppressWarnings("TypeParameterUnusedInFormals")
     <T extends @Nullable Object> T awaitChange();

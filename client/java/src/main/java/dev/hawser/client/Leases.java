@@ -4,33 +4,52 @@ import dev.hawser.Lease;
 import dev.hawser.LeaseLostException;
 import dev.hawser.ReadContext;
 import dev.hawser.Transaction;
+import dev.hawser.UnavailableException;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.threads.Inbox;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a client's leases, and keeps the open ones alive. */
+/** Makes a client's leases, keeps the open ones alive, and repeats the end of a closed one until its note has gone. */
 final class Leases {
     private static final int WORDS_PER_TTL = 8;
+    private static final long CHECK_AFTER_MICROS = Micros.ofSeconds(1);
+    private static final int MOST_CHECKS_AT_ONCE = 1_024;
 
     private final Loop loop;
     private final Inbox inbox;
     private final Consumer<ToGateway> send;
+    private final Fetcher.Sender fetcher;
     private final LongSupplier tokens;
     private final Set<Open<?>> open = new LinkedHashSet<>();
 
-    Leases(Loop loop, Inbox inbox, Consumer<ToGateway> send, LongSupplier tokens) {
+    /** The closed leases that await a look at their notes, in the order in which that is due. */
+    private final Queue<Open<?>> closing = new ArrayDeque<>();
+
+    private final Set<Open<?>> beingChecked = new LinkedHashSet<>();
+
+    Leases(Loop loop, Inbox inbox, Consumer<ToGateway> send, Fetcher.Sender fetcher, LongSupplier tokens) {
+        this.fetcher = fetcher;
         this.loop = loop;
         this.inbox = inbox;
         this.send = send;
@@ -56,18 +75,30 @@ final class Leases {
     void onTick() {
         for (Open<?> lease : open) {
             if (loop.nowMicros() >= lease.dueAtMicros) {
-                lease.tell(false);
+                lease.keep();
             }
+        }
+        while (!closing.isEmpty()
+                && loop.nowMicros() >= closing.element().dueAtMicros
+                && beingChecked.size() < MOST_CHECKS_AT_ONCE) {
+            closing.remove().checkEnd();
         }
     }
 
     void onWelcome() {
-        open.forEach(lease -> lease.tell(false));
+        open.forEach(Open::keep);
+        repeatEnds();
     }
 
     void closeAll() {
         open.forEach(lease -> lease.tell(true));
         open.clear();
+        repeatEnds();
+    }
+
+    private void repeatEnds() {
+        closing.forEach(lease -> lease.tell(true));
+        beingChecked.forEach(lease -> lease.tell(true));
     }
 
     private final class Open<V> implements Lease<V> {
@@ -99,7 +130,19 @@ final class Leases {
         @Override
         public boolean isHeld(ReadContext context) {
             ShareReader share = share(context);
-            return share.get(note.entry()) != null && Arrays.equals(share.get(note.key()), note.object());
+            byte[] found = share.get(note.entry()) == null ? null : share.get(note.key());
+            boolean isOwn = Arrays.equals(found, note.object());
+            if (found != null && !isOwn && context instanceof Transaction tx) {
+                disown(Raw.writer(tx, entry.target().asRemote()));
+            }
+            return isOwn;
+        }
+
+        /** The leader takes a transaction that has read a note for its holder's, unless it also guards the note. */
+        private void disown(ShareWriter share) {
+            if (share.writesTo(note.key()).isEmpty()) {
+                share.guard(new Guard.Presence(note.key(), true));
+            }
         }
 
         @Override
@@ -114,7 +157,7 @@ final class Leases {
             closed = true;
             inbox.post(() -> {
                 if (open.remove(this)) {
-                    tell(true);
+                    end();
                 }
             });
         }
@@ -123,8 +166,39 @@ final class Leases {
             return Raw.reader(context, entry.target().asRemote());
         }
 
-        private void tell(boolean ends) {
+        private void keep() {
             dueAtMicros = loop.nowMicros() + Micros.ofMillis(note.ttlMillis()) / WORDS_PER_TTL;
+            tell(false);
+        }
+
+        private void end() {
+            dueAtMicros = loop.nowMicros() + CHECK_AFTER_MICROS;
+            closing.add(this);
+            tell(true);
+        }
+
+        private void checkEnd() {
+            beingChecked.add(this);
+            var unused = fetcher.fetch(entry.share(), entry.target().generation(), 0, true, Selection.of(note.key()))
+                    .whenComplete((found, failure) -> inbox.post(() -> onChecked(found, failure)));
+        }
+
+        /** Any other failure than an outage means that the share, or the right to it, has gone. */
+        private void onChecked(ToProcess.@Nullable Fetched found, @Nullable Throwable failure) {
+            beingChecked.remove(this);
+            if (found == null
+                    ? failure instanceof UnavailableException
+                    : isOwnNote(found.extract().objects())) {
+                end();
+            }
+        }
+
+        private boolean isOwnNote(Slice fetched) {
+            return fetched.length() > 0
+                    && Arrays.equals(Change.read(fetched.reader()).applyTo(null), note.object());
+        }
+
+        private void tell(boolean ends) {
             send.accept(new ToGateway.KeepLease(entry.share(), note.token(), ends));
         }
     }

@@ -343,6 +343,7 @@ public final class Server {
         }
         var mailbox = new ServerMailbox(
                 paths,
+                courier,
                 control.slowLeaders(),
                 keepingUp,
                 roundTrips,

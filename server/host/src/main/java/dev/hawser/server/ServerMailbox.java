@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
@@ -15,6 +16,7 @@ import java.util.function.IntConsumer;
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
         Paths paths,
+        Courier courier,
         SlowLeaders slowLeaders,
 
         KeepingUp keepingUp,
@@ -63,6 +65,10 @@ record ServerMailbox(
             roundTrips.onPing(from, ping);
         } else if (message instanceof ToServer.Pong pong) {
             roundTrips.onPong(from, pong);
+        } else if (message instanceof ToServer.AskSilences ask) {
+            courier.send(
+                    new Mailbox(from, Mailbox.Kind.GROUP, ask.group()),
+                    paths.leaseHolders().answer(ask));
         } else if (message instanceof ToServer.Gaps gaps) {
             paths.onGaps(from, gaps);
         } else if (message instanceof ToServer.Flushed flushed) {

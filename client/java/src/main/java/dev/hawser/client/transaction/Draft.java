@@ -3,6 +3,7 @@ package dev.hawser.client.transaction;
 import dev.hawser.ReadContext;
 import dev.hawser.ShareNotOpenException;
 import dev.hawser.TransactionId;
+import dev.hawser.client.connection.Moment;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.RawTransaction;
@@ -129,12 +130,6 @@ final class Draft implements RawTransaction {
     @SuppressWarnings("TypeParameterUnusedInFormals") // It never returns.
     public <T extends @Nullable Object> T awaitChange() {
         requireRunning();
-        for (Touch touch : touches.values()) {
-            if (touch.share.isRemote() && !touch.writer.toPart(0).reads().isEmpty()) {
-                throw new IllegalStateException("Share '" + touch.share
-                        + "' is not open, so this process hears of no change to it. Open it to wait for one.");
-            }
-        }
         throw stop(Stop.AWAITS_CHANGE);
     }
 
@@ -264,6 +259,17 @@ final class Draft implements RawTransaction {
             }
         }
         return false;
+    }
+
+    /** Tells whether the run read a share that is not open, so that no view would show a change to it. */
+    boolean hasReadRemotely() {
+        return touches.values().stream()
+                .anyMatch(touch ->
+                        touch.share.isRemote() && !touch.writer.spansRead().isEmpty());
+    }
+
+    boolean isSnapshotFreshAfter(Moment moment) {
+        return snapshot.isFreshAfter(moment);
     }
 
     /** Tells whether the view has a doubt on something that the run read. */

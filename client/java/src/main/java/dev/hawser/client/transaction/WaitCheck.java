@@ -49,7 +49,11 @@ final class WaitCheck {
 
     /** Takes a view in which all that the waiting run has read is unchanged. */
     void onUnchangedIn(View view, Draft run) {
-        confirmed = confirmed || (view.isFreshAfter(began) && !run.isInDoubtIn(view));
+        // What it has fetched is known to hold only in its own snapshot.
+        confirmed = confirmed
+                || (run.hasReadRemotely()
+                        ? run.isSnapshotFreshAfter(began)
+                        : view.isFreshAfter(began) && !run.isInDoubtIn(view));
     }
 
     void onReadsCommitted() {

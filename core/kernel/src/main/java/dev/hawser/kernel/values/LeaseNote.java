@@ -40,7 +40,16 @@ public record LeaseNote(Key entry, long token, long ttlMillis) {
         }
     }
 
+    /** Returns the key of an entry's note, or null if the entry's key is too long to have one. */
+    public static @Nullable Key keyFor(Key entry) {
+        return entry.length() > MAX_ENTRY_BYTES ? null : keyOf(entry);
+    }
+
     public Key key() {
+        return keyOf(entry);
+    }
+
+    private static Key keyOf(Key entry) {
         return NOTES.keyOf(HexFormat.of().formatHex(entry.bytes()));
     }
 

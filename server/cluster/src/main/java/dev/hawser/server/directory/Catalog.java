@@ -29,9 +29,6 @@ public interface Catalog extends Roster {
     @Nullable
     Secret secret();
 
-    /** Returns the version in which servers write, or 0 while this server has no copy of the directory. See {@link Releases}. */
-    int clusterVersion();
-
     Revocations revocations();
 
     /** Tells whether another server has had a newer directory for so long that {@link #revocations} cannot be relied on. */

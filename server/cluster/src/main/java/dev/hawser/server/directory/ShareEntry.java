@@ -54,7 +54,8 @@ public record ShareEntry(
         return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt);
     }
 
-    ShareEntry afterMove(int to) {
+    /** Returns the entry as it will be once the move under way has left the share in that group. */
+    public ShareEntry afterMove(int to) {
         return placed(to, moves + 1, 0);
     }
 

@@ -33,6 +33,7 @@ public final class Paths implements Mesh {
     private final LongSupplier monotonicMicros;
     private final Liveness liveness;
     private final Leaders leaders;
+    private final LeaseHolders leaseHolders = new LeaseHolders();
 
     /** Whom each server has last said that it misses. Only the control loop uses it. */
     private final Map<Integer, ToServer.Gaps> gapsByServer = new HashMap<>();
@@ -68,6 +69,10 @@ public final class Paths implements Mesh {
         return leaders;
     }
 
+    public LeaseHolders leaseHolders() {
+        return leaseHolders;
+    }
+
     /** Returns the timeline by which this server judges, and from which its other periods derive. */
     public Silence silence() {
         return silence;
@@ -98,6 +103,7 @@ public final class Paths implements Mesh {
     /** Counts a heartbeat's period of silence, chooses the way to each of the other servers anew, and returns what to tell them. */
     public ToServer.Gaps tickServers(Set<Integer> others) {
         liveness.tick(others);
+        leaseHolders.onHeartbeat();
 
         Map<Integer, Integer> ways = new HashMap<>();
         // One that is not heard cannot say whether it hears, so that way is not trusted either.

@@ -26,6 +26,9 @@ public interface Roster {
 
     ReadOnly readOnly();
 
+    /** Returns the version in which servers write, or 0 while this server has no copy of the directory. See {@code Releases}. */
+    int clusterVersion();
+
     /** Tells whether ids mean the same in this server's copy of the directory as they did at the bookmark. If not, either may be out of date. */
     boolean agreesWith(Bookmark bookmark);
 

@@ -339,6 +339,17 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Tells a server what a group's leader knows of the holders of some leases. The answer is {@code ToGroup.Silences}. */
+    record AskSilences(int group, long poll, List<HolderSilence> known) implements ToServer {
+        /** The first version of the cluster that has it. */
+        public static final int SINCE = 9;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(150).writeVarint(group).writeLong(poll).writeList(known, HolderSilence::write);
+        }
+    }
+
     private static ByteWriter writeMailbox(Mailbox mailbox, ByteWriter out) {
         return out.writeVarint(mailbox.server()).writeEnum(mailbox.kind()).writeVarint(mailbox.number());
     }
@@ -373,6 +384,7 @@ public sealed interface ToServer extends Message {
                         in.readLong(),
                         Room.read(in),
                         in.readInt());
+            case 150 -> new AskSilences(in.readInt(), in.readLong(), in.readList(HolderSilence::read));
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());

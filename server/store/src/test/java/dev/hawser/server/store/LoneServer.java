@@ -3,6 +3,7 @@ package dev.hawser.server.store;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.ReadOnly;
@@ -70,6 +71,11 @@ public final class LoneServer implements Mesh, Roster {
     @Override
     public List<Integer> servers() {
         return List.of(ID);
+    }
+
+    @Override
+    public int clusterVersion() {
+        return Versions.CLUSTER.newest();
     }
 
     @Override

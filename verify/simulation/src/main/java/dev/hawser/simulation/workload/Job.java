@@ -215,8 +215,7 @@ public final class Job {
 
     private void end(@Nullable Outcome<?> heard, @Nullable Throwable failure) {
         audit.note(() -> this + " ends: " + (failure == null ? heard : failure));
-        boolean cannotWait = plan.isRemote() && String.valueOf(failure).contains("Open it to wait");
-        if (failure != null && !cannotWait && !(failure instanceof ShareNotOpenException)) {
+        if (failure != null && !(failure instanceof ShareNotOpenException)) {
             throw new Violation(this + " failed: " + failure, failure);
         }
         outcome = heard;

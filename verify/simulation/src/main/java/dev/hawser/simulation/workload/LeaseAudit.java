@@ -5,6 +5,7 @@ import dev.hawser.FeedCommit;
 import dev.hawser.Lease;
 import dev.hawser.LeaseLostException;
 import dev.hawser.Outcome;
+import dev.hawser.Ref;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
@@ -33,8 +34,8 @@ import java.util.function.Function;
 
 /**
  * Controllers vie for the leases on two cranes, and record lifts that require them. They freeze, are cut off, go unheard, die, and
- * break each other's leases. The feed must then show that nobody took a crane that was held, and that only its holder made a lift.
- * No lease may end early, or outlive its holder.
+ * break each other's leases by hand. The feed must then show that nobody took a crane that was held, and that only its holder made a lift.
+ * No lease may end early, outlive its holder, or take with it what another has put.
  */
 public final class LeaseAudit {
     private static final int CONTROLLERS = 3;
@@ -43,6 +44,9 @@ public final class LeaseAudit {
 
     /** A leader takes up to ten seconds to find the lease of a holder that it has never heard. */
     private static final long EXPIRY_MICROS = Micros.of(TIME_TO_LIVE.plusSeconds(10 + 2));
+
+    /** What a controller puts under a crane's key without a lease. */
+    private static final String BLOCKED = "blocked";
 
     private record Crane(String share, String name) {}
 
@@ -108,10 +112,11 @@ public final class LeaseAudit {
                     .flatMap(share ->
                             mapOf(watcher, share, "cranes")
                                     .entries(watcher.hawser().snapshot())
-                                    .keySet()
+                                    .entrySet()
                                     .stream())
+                    .filter(entry -> !entry.getValue().equals(BLOCKED))
+                    .map(Map.Entry::getKey)
                     .toList();
-            // A lease that was broken by hand leaves its note until it runs out.
             int notes = shares.stream()
                     .mapToInt(share -> watcher.share(share)
                             .inspector()
@@ -140,8 +145,11 @@ public final class LeaseAudit {
                     notes += Boolean.compare(change.afterJson() != null, change.beforeJson() != null);
                 } else if (isLift || change.collection().equals("cranes")) {
                     String value = change.after(String.class);
-                    if (value == null) {
+                    if (value == null || value.equals(BLOCKED)) {
                         String holder = holders.remove(change.key());
+                        Violation.require(
+                                holder != null || commit.label().isEmpty(),
+                                () -> commit + " ends a lease, and deletes what another has put");
                         if (holder != null && commit.label().isEmpty()) {
                             lostEarly.remove(holder);
                         }
@@ -159,7 +167,7 @@ public final class LeaseAudit {
                     Violation.require(written.add(value), () -> value + " was written twice");
                 }
             }
-            Violation.require(notes >= holders.size(), () -> commit + " leaves a lease's entry without its note");
+            Violation.require(notes == holders.size(), () -> commit + " parts a lease's entry from its note");
         }
         Violation.require(lostEarly.isEmpty(), () -> "these leases ended early: " + lostEarly);
         outcomes.forEach((value, committed) -> Violation.require(
@@ -285,7 +293,7 @@ public final class LeaseAudit {
                 return;
             }
             long micros = dice.between(1_500_000, 4_000_000);
-            switch (dice.between(0, 6)) {
+            switch (dice.between(0, 7)) {
                 case 0 -> {
                     note("pauses for " + micros + " us");
                     client.process().pause(micros);
@@ -306,11 +314,16 @@ public final class LeaseAudit {
                 }
                 case 4 -> {
                     note("deletes the entry of " + claim.crane);
-                    var unused = client.hawser()
-                            .runAsync(
-                                    OPTIONS,
-                                    tx -> mapOf(client, claim.crane.share, "cranes")
-                                            .delete(tx, claim.crane.name));
+                    Ref<String> entry =
+                            mapOf(client, claim.crane.share, "cranes").ref(claim.crane.name);
+                    var unused = client.hawser().runAsync(OPTIONS, entry::delete);
+                }
+                case 7 -> {
+                    note("blocks " + claim.crane);
+                    Ref<String> entry =
+                            mapOf(client, claim.crane.share, "cranes").ref(claim.crane.name);
+                    var unused = client.hawser().runAsync(OPTIONS, tx -> entry.set(tx, BLOCKED));
+                    later(() -> unblock(entry));
                 }
                 default -> {
                     note("closes " + claim.name);
@@ -318,6 +331,14 @@ public final class LeaseAudit {
                     claim.lease.close();
                 }
             }
+        }
+
+        private void unblock(Ref<String> entry) {
+            var unused = client.hawser().runAsync(OPTIONS, tx -> {
+                if (BLOCKED.equals(entry.get(tx))) {
+                    entry.delete(tx);
+                }
+            });
         }
 
         void end() {

@@ -2,21 +2,28 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.AbortReason;
 import dev.hawser.Lease;
 import dev.hawser.LeaseLostException;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
+import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two controllers want one crane. */
@@ -28,14 +35,26 @@ class LeaseTest {
         final Lease<String> lease;
 
         Controller(Scenario story) {
+            this(story, Duration.ofSeconds(3));
+        }
+
+        Controller(Scenario story, Duration timeToLive) {
             this.story = story;
             client = story.connect();
             cranes = client.share("share0").map("cranes", String.class);
-            lease = client.hawser().lease(cranes, "QC1", Duration.ofSeconds(3));
+            lease = client.hawser().lease(cranes, "QC1", timeToLive);
         }
 
         boolean tryAcquire() {
             return commit(tx -> lease.tryAcquire(tx, client.name()));
+        }
+
+        boolean isTaken() {
+            return commit(tx -> cranes.containsKey(tx, "QC1"));
+        }
+
+        void run(Consumer<Transaction> body) {
+            assertThat(story.await(client.hawser().runAsync(body))).isInstanceOf(Outcome.Committed.class);
         }
 
         boolean commit(Function<Transaction, Boolean> body) {
@@ -74,11 +93,11 @@ class LeaseTest {
         assertThat(first.tryAcquire()).isTrue();
         story.passMillis(6_000);
 
-        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.KeepLease);
+        first.client.process().pause(Micros.ofSeconds(60));
         story.passMillis(2_400);
         assertThat(second.tryAcquire()).isFalse();
         story.passMillis(900);
-        mend.run();
+        first.client.process().resume();
         assertThat(second.tryAcquire()).isTrue();
 
         assertThat(story.<Throwable>await(
@@ -130,13 +149,229 @@ class LeaseTest {
     void aHolderThatWasNeverHeardIsFoundAndAnOrdinaryEntryIsNeverTaken() {
         var story = new Scenario(3, 3, 1);
         Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.KeepLease);
-        var only = new Controller(story);
-        assertThat(only.tryAcquire()).isTrue();
+        var unheard = new Controller(story);
+        assertThat(unheard.tryAcquire()).isTrue();
+        unheard.client.process().kill();
         story.passMillis(14_000);
-        assertThat(only.commit(only.lease::isHeld)).isFalse();
+        var only = new Controller(story);
+        assertThat(only.isTaken()).isFalse();
 
         story.await(only.client.hawser().runAsync(tx -> only.cranes.put(tx, "QC1", "by hand")));
 
         assertThat(only.tryAcquire()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, blind", "1, forced", "2, wide"})
+    void itsEndSparesAnotherWritersValue(int groups, String how) {
+        var story = new Scenario(3, 3, groups);
+        var holder = new Controller(story);
+        var other = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+
+        other.run(tx -> {
+            if (how.equals("forced")) {
+                other.lease.tryAcquire(tx, "rival");
+            } else if (how.equals("wide")) {
+                other.client.share("share1").counter("blocks").add(tx, 1);
+            }
+            other.cranes.overwrite(tx, "QC1", "by hand");
+        });
+        assertThat(holder.commit(holder.lease::isHeld)).isFalse();
+        holder.lease.close();
+        story.passMillis(2_000);
+
+        assertThat(other.commit(tx -> "by hand".equals(other.cranes.get(tx, "QC1"))))
+                .isTrue();
+    }
+
+    @Test
+    void aWriteThatRequiresItKeepsIt() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+
+        holder.run(tx -> holder.lease.acquire(tx, "idle"));
+        holder.run(tx -> {
+            holder.lease.require(tx);
+            holder.cranes.put(tx, "QC1", "lifting");
+        });
+
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+        holder.lease.close();
+        story.passMillis(400);
+        assertThat(holder.isTaken()).isFalse();
+    }
+
+    @Test
+    void aPutOfTheSameValueDoesNotReviveABrokenOne() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        var operator = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+
+        operator.run(tx -> operator.cranes.delete(tx, "QC1"));
+        operator.run(tx -> operator.cranes.put(tx, "QC1", holder.client.name()));
+
+        assertThat(holder.commit(holder.lease::isHeld)).isFalse();
+        assertThat(holder.tryAcquire()).isFalse();
+    }
+
+    @Test
+    void aMoveOfWhichTheDirectoryDoesNotHearLeavesItAndItsShareInUse() {
+        var story = new Scenario(3, 3, 2);
+        var holder = new Controller(story);
+        SimulatedClient stranger = story.connect("share1");
+        SharedMap<String, String> remote =
+                story.await(stranger.findRemote("share0")).map("cranes", String.class);
+        assertThat(holder.tryAcquire()).isTrue();
+
+        var begun = story.atStep(1, ToGroup.AskPiece.class::isInstance, unused -> story.cluster.silenceGroup(0));
+        var unused = holder.client.hawser().adminAsync("move", "{\"share\": \"share0\", \"group\": 2}");
+        story.await(begun);
+        story.passMillis(20_000);
+
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+        assertThat(story.await(stranger.hawser().runAsync(tx -> remote.put(tx, "QC2", remote.require(tx, "QC1")))))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageOfTheGatewaysDoesNotEndIt(boolean withTheStores) {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+        story.passMillis(6_000);
+
+        (withTheStores ? story.cluster.servers() : story.cluster.gateways()).forEach(SimulatedServer::kill);
+        story.cluster.stores().forEach(SimulatedServer::start);
+        story.passMillis(30_000);
+        story.gateway().start();
+        story.passMillis(15_000);
+
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "restart"})
+    void aDeadHoldersEndsThoughItsLeaderKeepsChanging(String how) {
+        var story = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
+        var dead = new Controller(story, Duration.ofSeconds(20));
+        var standby = new Controller(story);
+        assertThat(dead.tryAcquire()).isTrue();
+        dead.client.process().kill();
+
+        long endMicros = story.cluster.timeline().nowMicros() + Micros.ofSeconds(40);
+        for (int change = 1; story.cluster.timeline().nowMicros() < endMicros; change++) {
+            if (how.equals("move")) {
+                String order = "{\"share\": \"share0\", \"group\": %d}".formatted(1 + change % 2);
+                story.await(standby.client.hawser().adminAsync("move", order));
+                story.passMillis(1_500);
+            } else {
+                SimulatedServer server = story.cluster.server(1 + change % 3);
+                server.stop();
+                story.passMillis(1_500);
+                server.kill();
+                server.start();
+                story.passMillis(2_000);
+            }
+        }
+
+        assertThat(standby.tryAcquire()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "2, false"})
+    void aDeadHoldersEndsThoughBusyTransactionsReadItsEntry(int groups, boolean vieForOneKey) {
+        var story = new Scenario(3, 3, groups);
+        var dead = new Controller(story);
+        assertThat(dead.tryAcquire()).isTrue();
+        List<Controller> planners = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            planners.add(new Controller(story));
+        }
+        story.passMillis(6_000);
+        dead.client.process().kill();
+        story.passMillis(2_000);
+
+        // Votes are slow, so planners that do not queue for one key keep the entry marked without a gap.
+        story.cluster.network().setWeather(Weather.calm(10_000));
+        for (Controller planner : planners) {
+            keepBooking(planner, "share" + (groups - 1), vieForOneKey ? "hot" : planner.client.name());
+            story.passMillis(3);
+        }
+        story.passMillis(3_500);
+
+        Controller watcher = planners.get(0);
+        assertThat(watcher.cranes.keys(watcher.client.hawser().snapshot())).isEmpty();
+    }
+
+    private static void keepBooking(Controller planner, String share, String key) {
+        SharedMap<String, Integer> schedule = planner.client.share(share).map("schedule", Integer.class);
+        planner.client.when(
+                planner.client.hawser().transactAsync(tx -> {
+                    schedule.put(tx, key, schedule.containsKey(tx, key) ? schedule.require(tx, key) + 1 : 0);
+                    return planner.cranes.containsKey(tx, "QC1");
+                }),
+                (outcome, failure) -> {
+                    if (!(outcome instanceof Outcome.Committed<Boolean> booked) || booked.value()) {
+                        planner.client.loop().schedule(100, () -> keepBooking(planner, share, key));
+                    }
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"failover", "reconnect", "acquire"})
+    void closingEndsItAlsoDuring(String what) {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story, Duration.ofHours(1));
+        if (what.equals("acquire")) {
+            Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+            var acquired = holder.client.hawser().runAsync(tx -> holder.lease.acquire(tx, "late"));
+            story.passMillis(50);
+            holder.lease.close();
+            story.passMillis(300);
+            mend.run();
+            assertThat(story.await(acquired)).isInstanceOf(Outcome.Committed.class);
+        } else {
+            assertThat(holder.tryAcquire()).isTrue();
+            SimulatedServer server = what.equals("failover") ? story.leaderOf("share0") : story.gateway();
+            server.cutPower();
+            holder.lease.close();
+            story.passMillis(1_000);
+            server.start();
+        }
+        story.passMillis(4_000);
+
+        assertThat(holder.isTaken()).isFalse();
+    }
+
+    @Test
+    void acquireWaitsInAShareThatIsNotOpen() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+        SimulatedClient standby = story.cluster.connect(List.of());
+        Lease<String> lease = standby.hawser()
+                .lease(
+                        story.await(standby.findRemote("share0")).map("cranes", String.class),
+                        "QC1",
+                        Duration.ofSeconds(3));
+
+        var impatient = standby.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)),
+                        tx -> lease.acquire(tx, "next"));
+        var patient = standby.hawser().runAsync(tx -> lease.acquire(tx, "next"));
+        story.passMillis(2_000);
+        assertThat(patient).isNotDone();
+        assertThat(story.await(impatient))
+                .isInstanceOfSatisfying(
+                        Outcome.Aborted.class,
+                        aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.NOTHING_CHANGED));
+        holder.lease.close();
+
+        assertThat(story.await(patient)).isInstanceOf(Outcome.Committed.class);
     }
 }

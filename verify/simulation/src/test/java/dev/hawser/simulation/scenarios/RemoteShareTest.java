@@ -207,9 +207,14 @@ class RemoteShareTest {
     }
 
     @Test
-    void itCannotWaitForAChangeOfWhichItWouldNotHear() {
-        assertThat(failureOf(tx -> remote.queue("events", String.class).take(tx)))
-                .hasMessageContaining("Open it to wait");
+    void itWaitsForAChangeThatNoViewShows() {
+        var taken = stranger.hawser().transactAsync(remote.queue("events", String.class)::take);
+        story.passMillis(2_000);
+        assertThat(taken).isNotDone();
+
+        run(owner, tx -> owner.share("share0").queue("events", String.class).append(tx, "moved"));
+
+        assertThat(((Outcome.Committed<String>) story.await(taken)).value()).isEqualTo("moved");
     }
 
     private Throwable failureOf(Consumer<Transaction> body) {

@@ -52,7 +52,7 @@ final class Split {
             readsDoubtfulCopy |= parts.reads(i) && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
-            if (groupOfPart[i] != share.group()) {
+            if (!share.mayBeIn(groupOfPart[i])) {
                 misplaced.add(share);
             }
             int place = Collections.binarySearch(groups, groupOfPart[i]);

@@ -13,6 +13,7 @@ import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.LeaseHolders;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
 
@@ -67,6 +68,10 @@ public final class Routes {
 
     public void send(int group, Message message) {
         paths.sendToLeader(courier, group, message);
+    }
+
+    public LeaseHolders leaseHolders() {
+        return paths.leaseHolders();
     }
 
     /** See {@link Courier#sendUnhurried}. */

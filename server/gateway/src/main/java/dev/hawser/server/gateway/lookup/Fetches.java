@@ -67,8 +67,13 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                                 fetch.request(), share.id(), share.generation(), movedTo, cut.extract());
                         // A transaction's own commit puts it in the order of real time.
                         order(fetch.latest() ? cut.extract().since() : 0, cut.storeSet(), fetched, answer);
+                        return;
+                    }
+                    Problem why = ((ToHistory.Unreadable) reply).problem();
+                    if (share.isMoving() && why.equals(ToHistory.Unreadable.ELSEWHERE)) {
+                        // The groups end a move by themselves, and the directory may be down.
+                        read(share.afterMove(share.movingTo()), fetch, reader, answer);
                     } else {
-                        Problem why = ((ToHistory.Unreadable) reply).problem();
                         answer.fail(
                                 isAny && why.equals(ToHistory.Unreadable.DELETED)
                                         ? ToHistory.Unreadable.ELSEWHERE

@@ -405,6 +405,7 @@ final class Connection implements Link.Listener {
             tellOfGateways();
             tellOfCommitLimit();
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
+            session.promptForLeases(silenceMicros);
             session.frames().tick();
             session.askAboutBookmarks();
             Problem lackOfRoom = session.frames().shares().lackOfRoom();

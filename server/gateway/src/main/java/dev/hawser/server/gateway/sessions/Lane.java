@@ -247,6 +247,7 @@ public final class Lane {
             connection.tick(tickMicros);
         }
         showProcessesTheWayOut();
+        paths.leaseHolders().setListening(services.reception().whyClosed() == null);
         if (services.reception().isDraining()) {
             drain();
         }

@@ -23,6 +23,7 @@ import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
+import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.turns.TurnTaker;
@@ -60,6 +61,8 @@ final class Session implements Caller, Fetches.Reader {
     private long pulsedAtMicros;
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long announcedSilenceMicros;
+    private long promptAgainAtMicros = Long.MIN_VALUE;
+    private boolean hasHadLeases;
     private boolean lacksShares;
     private List<String> outOfTouchTold = List.of();
     private boolean renewing;
@@ -217,10 +220,28 @@ final class Session implements Caller, Fetches.Reader {
         }
     }
 
+    /** The leader will ask for the word. It is also sent on, so that a close takes effect at once, and for a leader that cannot ask yet. */
     private void keepLease(ToGateway.KeepLease keep) {
         ShareEntry share = services.catalog().share(keep.share());
         if (share != null && identity.may(Right.WRITE, share.name())) {
-            services.routes().send(share.group(), new ToGroup.KeepLease(share.id(), keep.token(), keep.ends()));
+            hasHadLeases = true;
+            Routes routes = services.routes();
+            var word = new ToGroup.KeepLease(share.id(), keep.token(), keep.ends());
+            routes.leaseHolders().hear(word, routes.clock().running());
+            routes.send(share.group(), word);
+            if (share.isMoving()) {
+                routes.send(share.movingTo(), word);
+            }
+        }
+    }
+
+    /** A browser all but stops the timers of a hidden page, so only a message makes that speak for its leases. */
+    void promptForLeases(long silenceMicros) {
+        long nowMicros = services.routes().loop().nowMicros();
+        long lateMicros = services.routes().silence().lateProbeMicros();
+        if (hasHadLeases && silenceMicros > lateMicros && nowMicros >= promptAgainAtMicros) {
+            promptAgainAtMicros = nowMicros + lateMicros;
+            send(new ToProcess.AskReceipt());
         }
     }
 

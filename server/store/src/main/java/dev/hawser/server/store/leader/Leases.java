@@ -1,81 +1,100 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Guard;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.values.LeaseNote;
-import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.HolderSilence;
+import dev.hawser.server.peers.LeaseHolders;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /**
- * Removes the entries whose leases have run out, each by an ordinary attempt that is guarded by its {@link LeaseNote}.
+ * Finds the leases in a group's shares, and decides when each is over.
  *
- * <p>When a holder was last heard is in this leader's memory alone, so a new leader gives each its whole time again. Silence is counted in
- * ticks, so that a leader which was itself paused blames nobody. No answer rests on any of this: a holder is fenced by reading its note.
+ * <p>It counts a holder's silence in ticks, and only while some gateway could have heard it. The count is kept in {@link LeaseHolders},
+ * and {@link SilencePolls} spread it to all servers, so the next leader goes on from there. A lease is over once it is closed, or once its
+ * time has passed and one more poll has brought no word. No answer rests on any of this: a holder is fenced by reading its note.
  */
 final class Leases {
-    /** How often the shares with leases are read again, and a removal is repeated. */
-    private static final int READ_TICKS = 10;
+    /** How often the shares with leases are read again, and each lease is in a poll. */
+    private static final int REVIEW_TICKS = 10;
 
     /** How often all shares are searched, for a holder that died before it was ever heard. */
     private static final int SEARCH_TICKS = 100;
 
-    /** After an outage, processes must first connect again. */
-    private static final int GRACE_TICKS = 50;
+    /** The most that a lease is prolonged for holders that may be reconnecting, however often gateways and leaders change. */
+    private static final int MOST_GRACE_TICKS = 100;
 
-    private static final int MOST_REMOVALS_PER_TICK = 256;
-    private static final int MOST_WORDS_PER_TICK = 65_536;
-    private static final Author AUTHOR = new Author("", "lease ended");
+    private static final int MOST_PER_POLL = 16_384;
 
     private final GroupContext context;
     private final GroupState state;
-    private final Consumer<ToGroup.Validate> submit;
+    private final LeaseHolders holders;
+    private final SilencePolls polls;
+    private final LeaseRemovals removals;
     private final Map<Integer, Map<LeaseNote, Held>> byShare = new TreeMap<>();
     private final Set<Integer> toRead = new TreeSet<>();
 
-    /** The holders that were heard in this tick, and whether each has given its lease up. */
-    private final Map<Holder, Boolean> words = new HashMap<>();
+    /** The shares in which a lease has lately been closed. Its acquire may still have been under way. */
+    private final Map<Integer, Long> closedAtTickByShare = new TreeMap<>();
 
     private long ticks;
-    private long origin;
-    private long lastBirth;
-    private int removals;
 
-    private record Holder(int share, long token) {}
+    private enum Stage {
+        IN_TIME,
+        OVERDUE,
+        IN_LAST_POLL,
+        OVER
+    }
 
     private static final class Held {
-        long heardAtTick;
-        boolean isGivenUp;
-        long removeAgainAtTick;
+        final LeaseHolders.Holder holder;
+        final LeaseRemovals.Removal removal;
+        long pollAtTick;
+        Stage stage = Stage.IN_TIME;
+
+        Held(LeaseHolders.Holder holder, LeaseRemovals.Removal removal) {
+            this.holder = holder;
+            this.removal = removal;
+        }
     }
 
-    Leases(GroupContext context, GroupState state, Consumer<ToGroup.Validate> submit) {
+    Leases(GroupContext context, GroupState state, LeaseRemovals removals) {
         this.context = context;
         this.state = state;
-        this.submit = submit;
+        this.removals = removals;
+        holders = context.paths().leaseHolders();
+        polls = new SilencePolls(context);
     }
 
-    void onKeep(ToGroup.KeepLease keep) {
-        if (words.size() < MOST_WORDS_PER_TICK) {
-            words.merge(new Holder(keep.share(), keep.token()), keep.ends(), Boolean::logicalOr);
-            if (keep.ends() || !byShare.containsKey(keep.share())) {
-                toRead.add(keep.share());
-            }
+    void onKeep(ToGroup.KeepLease word) {
+        holders.hear(word, context.clock().running());
+        lookAt(word.share());
+        if (word.ends()) {
+            toRead.add(word.share());
+            closedAtTickByShare.put(word.share(), ticks);
+        }
+    }
+
+    void onSilences(int server, ToGroup.Silences answer) {
+        polls.onAnswer(server, answer);
+    }
+
+    /** Hears of a share that may have leases. */
+    void lookAt(int share) {
+        if (!byShare.containsKey(share)) {
+            toRead.add(share);
         }
     }
 
@@ -83,62 +102,76 @@ final class Leases {
         if (ticks % SEARCH_TICKS == 0) {
             toRead.addAll(state.sharesWithAnyOf(LeaseNote.KEYS));
         }
-        if (ticks++ % READ_TICKS == 0) {
+        if (ticks++ % REVIEW_TICKS == 0) {
             toRead.addAll(byShare.keySet());
+            toRead.addAll(closedAtTickByShare.keySet());
+            closedAtTickByShare.values().removeIf(tick -> ticks - tick > SEARCH_TICKS);
         }
         toRead.forEach(this::read);
         toRead.clear();
-        removals = 0;
-        byShare.forEach((share, leases) -> leases.forEach((note, held) -> judge(share, note, held)));
-        words.clear();
+        polls.tick();
+        removals.tick();
+        List<Held> toPoll = new ArrayList<>();
+        byShare.values()
+                .forEach(leases -> leases.forEach((note, held) -> {
+                    judge(note, held);
+                    if (ticks >= held.pollAtTick || held.stage == Stage.OVERDUE) {
+                        toPoll.add(held);
+                    }
+                }));
+        if (!toPoll.isEmpty() && !polls.isUnderWay()) {
+            poll(toPoll);
+        }
     }
 
     private void read(int share) {
-        Map<LeaseNote, Held> before = byShare.getOrDefault(share, Map.of());
+        Map<LeaseNote, Held> before = byShare.getOrDefault(share, new LinkedHashMap<>());
         Map<LeaseNote, Held> now = new LinkedHashMap<>();
         for (ObjectTable.Walk walk = state.share(share).objects().scan(LeaseNote.KEYS); walk.next(); ) {
             LeaseNote note = LeaseNote.in(walk.key(), walk.value());
-            if (note != null && note.key().equals(walk.key()) && Arrays.equals(note.object(), walk.value())) {
-                Held held = before.get(note);
-                if (held == null) {
-                    held = new Held();
-                    held.heardAtTick = ticks;
-                }
+            if (note != null
+                    && walk.key().equals(LeaseNote.keyFor(note.entry()))
+                    && Arrays.equals(note.object(), walk.value())) {
+                Held held = before.remove(note);
+                // The commit of a note is a word of its holder. A leader that cannot ask may have missed any later one.
+                long heardAt = held == null && !polls.canAsk() ? context.clock().now() : walk.time();
+                held = held != null
+                        ? held
+                        : new Held(new LeaseHolders.Holder(share, note.token()), removals.of(share, note));
+                holders.learn(new HolderSilence(held.holder, heardAt, 0, false));
                 now.put(note, held);
             }
         }
+        before.values().forEach(gone -> gone.removal.stop());
         byShare.compute(share, (same, old) -> now.isEmpty() ? null : now);
     }
 
-    private void judge(int share, LeaseNote note, Held held) {
-        Boolean ends = words.get(new Holder(share, note.token()));
-        if (ends != null) {
-            held.heardAtTick = ticks;
-            held.isGivenUp |= ends;
+    private void judge(LeaseNote note, Held held) {
+        Silence timeline = context.paths().silence();
+        HolderSilence known = holders.count(held.holder, polls.canHoldersBeHeard() ? timeline.tickMicros() : 0);
+        long graceMicros = polls.mayHoldersBeReconnecting() ? timeline.microsOf(MOST_GRACE_TICKS) : 0;
+        if ((known.silentMicros() - graceMicros) / Micros.ofMillis(1) <= note.ttlMillis()) {
+            held.stage = Stage.IN_TIME;
+        } else if (held.stage == Stage.IN_TIME) {
+            held.stage = Stage.OVERDUE;
+        } else if (held.stage == Stage.IN_LAST_POLL && !polls.isUnderWay()) {
+            held.stage = Stage.OVER;
         }
-        long silentMillis =
-                (ticks - held.heardAtTick) * context.paths().silence().tickMicros() / Micros.ofMillis(1);
-        boolean isOver = held.isGivenUp || (silentMillis > note.ttlMillis() && ticks > GRACE_TICKS);
-        if (isOver
-                && ticks >= held.removeAgainAtTick
-                && !state.readOnly().on()
-                && removals++ < MOST_REMOVALS_PER_TICK) {
-            held.removeAgainAtTick = ticks + READ_TICKS;
-            remove(share, note);
+        if ((known.hasClosed() || held.stage == Stage.OVER) && !state.readOnly().on()) {
+            held.removal.pursue();
+        } else {
+            held.removal.stop();
         }
     }
 
-    private void remove(int share, LeaseNote note) {
-        origin = origin != 0 ? origin : context.loop().random().nextLong() | 1;
-        lastBirth = Math.max(lastBirth + 1, state.last());
-        var part = new Part(
-                share,
-                List.of(),
-                List.of(new Guard.Matches(note.key(), note.object())),
-                List.of(new Change.Delete(note.key()), new Change.Delete(note.entry())));
-        var attempt =
-                new Attempt(new TxId(0, origin, lastBirth), 1, context.clock().now(), state.last(), 0, List.of(part));
-        submit.accept(new ToGroup.Validate(
-                0, List.of(context.group()), attempt, false, List.of(), 0, Integer.MAX_VALUE, AUTHOR));
+    private void poll(List<Held> due) {
+        due.sort(Comparator.comparingLong(held -> held.pollAtTick));
+        List<HolderSilence> known = new ArrayList<>();
+        for (Held held : due.subList(0, Math.min(due.size(), MOST_PER_POLL))) {
+            held.pollAtTick = ticks + REVIEW_TICKS;
+            held.stage = held.stage == Stage.OVERDUE ? Stage.IN_LAST_POLL : held.stage;
+            known.add(holders.count(held.holder, 0));
+        }
+        polls.begin(known);
     }
 }

@@ -52,6 +52,7 @@ public final class Decider {
     private final GroupState applied;
     private final DecidedState decided;
     private final UniqueValues unique;
+    private final LeasedEntries leased;
 
     private final int term;
     private final long baseIndex;
@@ -73,6 +74,7 @@ public final class Decider {
         applied.decided = decided;
         baseIndex = applied.index;
         unique = new UniqueValues(applied, decided);
+        leased = new LeasedEntries(applied, decided);
     }
 
     /**
@@ -174,7 +176,9 @@ public final class Decider {
         }
 
         private boolean isClear(PlainAttempts attempts, int attempt) {
-            return !rules.isGrowthForbidden() && plainValidator.isClear(attempts, attempt);
+            return !rules.isGrowthForbidden()
+                    && plainValidator.isClear(attempts, attempt)
+                    && !leased.concern(attempts, attempt);
         }
 
         /** Tells the same of an attempt that has come alone, and leaves it in the table for such a one. */
@@ -225,13 +229,20 @@ public final class Decider {
                 return earlier;
             }
             itemBytes += (long) BYTES_PER_ITEM * attempt.itemCount();
-            boolean isClear = isClear(attempt);
+            if (isClear(attempt)) {
+                return vote(command, id, true);
+            }
+            Attempt breaking = leased.withEndsOfLeases(attempt);
+            return vote(breaking == null ? command : command.with(breaking), id, false);
+        }
+
+        private @Nullable Vote vote(Command.Validate command, AttemptId id, boolean isClear) {
             Vote vote = rules.voteOn(command, fedBytes, isClear);
             if (vote == null) {
                 return null;
             }
             vote = vote.plus(command.othersReturned());
-            if (!(vote instanceof Vote.No) && Computed.isNeededFor(attempt)) {
+            if (!(vote instanceof Vote.No) && Computed.isNeededFor(command.attempt())) {
                 Computed computed = Computed.of(command, vote, decided);
                 return cast(computed.command(), id, computed.vote(), false);
             }
@@ -313,6 +324,7 @@ public final class Decider {
                 reach(take.piece().highestTime());
             } else if (command instanceof Command.TakePiece take) {
                 decided.noteMoving(take.piece().share());
+                leased.onMovingIn(take.piece().share());
                 if (take.piece().sealed()) {
                     reach(take.piece().through());
                     decided.noteArrival(take.piece().through());

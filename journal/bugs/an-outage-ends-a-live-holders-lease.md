@@ -1,0 +1,15 @@
+# An outage of the gateways ends a live holder's lease
+
+Reports: none. Harm: broken promise. State: fixed.
+
+**Found by** the tester of stress.
+
+**How it showed.** All servers were killed, and the gateways came back 8 s after the stores. A running holder's lease of 5 s had ended. An outage of the gateways alone did the same.
+
+**Cause.** The leader counted silence, and its grace, while no gateway was there to hear anybody.
+
+**Fix.** Silence counts only while some gateway answers the leader's [polls](../leases.md#who-counts-silence) and lets processes in. The grace of 5 s also follows the loss of any gateway, and the return of the first.
+
+**Cost.** Once a second a leader sends about 25 bytes for each lease to every server. That takes two new messages in version 9 of the cluster's format. Until then the leader goes by the gateways' heartbeats. A lease ends a tick later, after its last poll.
+
+**Test.** `LeaseTest.anOutageOfTheGatewaysDoesNotEndIt`, which failed before the fix, and `LeasesUnderFaultsTest`.

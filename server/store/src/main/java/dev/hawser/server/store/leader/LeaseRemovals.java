@@ -1,0 +1,125 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.turns.Turns;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the entries of leases that are over, each by an ordinary attempt that is guarded by its {@link LeaseNote}.
+ *
+ * <p>A removal cannot starve. It is older than any transaction, so it gives way to no queue. If the entry's readers keep it marked, or hold
+ * long turns on it, the removal takes a turn of its own, which holds off all that come later.
+ */
+final class LeaseRemovals {
+    private static final int REPEAT_TICKS = 10;
+    private static final int TURN_TICKS = 2;
+    private static final int MOST_PER_TICK = 256;
+    private static final long OLDEST_RANK = 1;
+    private static final Author AUTHOR = new Author("", "lease ended");
+
+    /** No gateway has this lane, so the answers are dropped. The share shows what has become of a removal. */
+    private static final int NO_LANE = 0xFFFF;
+
+    private final GroupContext context;
+    private final GroupState state;
+    private final Turns turns;
+    private final AttemptScheduler scheduler;
+    private final Mailbox lane;
+    private long ticks;
+    private long origin;
+    private long lastBirth;
+    private int begun;
+
+    LeaseRemovals(GroupContext context, GroupState state, Turns turns, AttemptScheduler scheduler) {
+        this.context = context;
+        this.state = state;
+        this.turns = turns;
+        this.scheduler = scheduler;
+        lane = new Mailbox(context.courier().self(), Mailbox.Kind.LANE, NO_LANE);
+    }
+
+    void tick() {
+        ticks++;
+        begun = 0;
+    }
+
+    Removal of(int share, LeaseNote note) {
+        return new Removal(share, note);
+    }
+
+    /** The removal of one lease. */
+    final class Removal {
+        private final int share;
+        private final LeaseNote note;
+        private long repeatAtTick;
+        private ToGroup.@Nullable Validate awaitingTurn;
+
+        private Removal(int share, LeaseNote note) {
+            this.share = share;
+            this.note = note;
+        }
+
+        /** Takes the next step. It must be called at every tick, until {@link #stop}. */
+        void pursue() {
+            if (awaitingTurn != null) {
+                turns.keep(lane);
+                if (!turns.isWaiting(awaitingTurn.attempt().id())) {
+                    submit(awaitingTurn);
+                    leaveTurn();
+                }
+            } else if (ticks >= repeatAtTick && begun++ < MOST_PER_TICK) {
+                if (repeatAtTick == 0) {
+                    submit(newAttempt());
+                } else {
+                    awaitingTurn = newAttempt();
+                    long turnMicros = context.paths().silence().microsOf(TURN_TICKS);
+                    turns.queue(
+                            lane,
+                            new ToGroup.ValidateOrQueue(awaitingTurn, 0, turnMicros, turnMicros, Long.MAX_VALUE)
+                                    .turn());
+                }
+            }
+        }
+
+        void stop() {
+            leaveTurn();
+            repeatAtTick = 0;
+        }
+
+        private void submit(ToGroup.Validate attempt) {
+            repeatAtTick = ticks + REPEAT_TICKS;
+            scheduler.onValidate(lane, attempt);
+        }
+
+        private void leaveTurn() {
+            if (awaitingTurn != null) {
+                turns.leave(awaitingTurn.attempt().id(), 0);
+                awaitingTurn = null;
+            }
+        }
+
+        private ToGroup.Validate newAttempt() {
+            origin = origin != 0 ? origin : context.loop().random().nextLong() | 1;
+            lastBirth = Math.max(lastBirth + 1, state.last());
+            var part = new Part(
+                    share,
+                    List.of(),
+                    List.of(new Guard.Matches(note.key(), note.object())),
+                    List.of(new Change.Delete(note.key()), new Change.Delete(note.entry())));
+            var attempt = new Attempt(new TxId(0, origin, lastBirth), 1, OLDEST_RANK, state.last(), 0, List.of(part));
+            return new ToGroup.Validate(
+                    NO_LANE, List.of(context.group()), attempt, false, List.of(), 0, Integer.MAX_VALUE, AUTHOR);
+        }
+    }
+}
