@@ -180,7 +180,9 @@ public final class IndexCommand {
                 try {
                     Object parsed = parser.apply(value);
                     // 007 is not 7.
-                    if (parsed.toString().equalsIgnoreCase(value)) {
+                    if (parsed.toString().equalsIgnoreCase(value)
+                            || (parsed instanceof BigDecimal decimal
+                                    && decimal.toPlainString().equals(value))) {
                         meanings.add(parsed);
                     }
                 } catch (IllegalArgumentException | DateTimeException ofAnotherType) {

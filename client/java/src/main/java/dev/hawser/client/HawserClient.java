@@ -268,12 +268,12 @@ public final class HawserClient implements Hawser {
 
     @Override
     public List<Match> find(String index, Object value) {
-        return await(() -> engine.questions.lookUp(index, ObjectMapper.encodeField(value)));
+        return await(() -> engine.questions.lookUpAny(index, ObjectMapper.fieldForms(value)));
     }
 
     @Override
     public CompletableFuture<List<Match>> findAsync(String index, Object value) {
-        return findEncodedAsync(index, ObjectMapper.encodeField(value));
+        return offLoop(engine.questions.lookUpAny(index, ObjectMapper.fieldForms(value)));
     }
 
     public CompletableFuture<List<Match>> findEncodedAsync(String index, byte[] value) {

@@ -161,6 +161,14 @@ final class Questions {
                         found.hits().stream().<Match>map(StoredMatch::new).toList());
     }
 
+    /** Gives the matches of the first form that has any. The field of an index has one type, and so one of the forms. */
+    CompletableFuture<List<Match>> lookUpAny(String index, List<byte[]> forms) {
+        return forms.stream()
+                .map(form -> lookUp(index, form))
+                .reduce((first, second) -> first.thenCombine(second, (some, others) -> some.isEmpty() ? others : some))
+                .orElseThrow();
+    }
+
     CompletableFuture<ShareLocation> locate(String name) {
         return find(name).thenApply(found -> new ShareLocation(found.share(), found.group(), found.leader()));
     }

@@ -2,6 +2,7 @@ package dev.hawser.client.collections;
 
 import dev.hawser.FeedChange;
 import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Counter;
@@ -10,6 +11,8 @@ import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Json;
 import dev.hawser.kernel.values.Values;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +33,30 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
 
     /** Takes a key of any class, or its text. */
     public boolean hasKey(Object wanted) {
-        return wanted instanceof String text ? text.equals(key()) : hasKey(wanted.getClass(), wanted);
+        return wanted instanceof String text ? hasText(text) : hasKey(wanted.getClass(), wanted);
+    }
+
+    /** The letters of a UUID may be capitals. */
+    private boolean hasText(String wanted) {
+        String own = key();
+        if (own.equals(wanted) || !own.equalsIgnoreCase(wanted)) {
+            return own.equals(wanted);
+        }
+        for (Object part : partsOfKey()) {
+            if (part instanceof UUID id) {
+                wanted = wanted.replaceAll("(?i)" + id, id.toString());
+            }
+        }
+        return own.equals(wanted);
+    }
+
+    private List<?> partsOfKey() {
+        try {
+            Object key = kind() == FeedChange.Kind.MAP || kind() == FeedChange.Kind.SET ? owner.entryOf(stored) : key();
+            return key instanceof List<?> tuple ? tuple : List.of(key);
+        } catch (MalformedException cutShort) {
+            return List.of();
+        }
     }
 
     private <K> boolean hasKey(Class<K> type, Object wanted) {

@@ -90,6 +90,13 @@ final class SealedCodec implements FieldsCodec {
         return record != null && record.hidesInFields(fields);
     }
 
+    /** Returns an encoded record as a sealed type stores it. */
+    static byte[] withName(Class<?> record, byte[] value) {
+        var fields = Values.toPairs(Tag.RECORD, Slice.of(value));
+        fields.putIfAbsent(STORED_TYPE_FIELD, Values.ofString(record.getSimpleName()));
+        return Values.ofPairs(Tag.RECORD, fields);
+    }
+
     private static @Nullable String nameIn(Slice fields) {
         Slice name = new FieldCursor(fields).advanceTo(STORED_TYPE_FIELD);
         return name != null && Tag.STRING.marks(name) ? Values.toString(name) : null;

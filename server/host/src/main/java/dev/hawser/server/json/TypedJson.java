@@ -27,6 +27,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -167,6 +169,7 @@ public final class TypedJson {
     }
 
     public static byte[] toObject(JsonNode json) {
+        require(!json.isNull(), "a whole value cannot be null. Delete the entry, or leave it out");
         byte[] object = "$object".equals(typeOf(json))
                 ? Base64.getDecoder().decode(textIn(json, "$object"))
                 : asObject(toValue(json));
@@ -264,10 +267,12 @@ public final class TypedJson {
     private static byte[] toElements(Tag tag, JsonNode array) {
         require(array.isArray(), "$set and $map take an array");
         List<byte[]> parts = new ArrayList<>();
+        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         for (JsonNode element : array) {
             if (tag == Tag.MAP) {
                 require(element.isArray() && element.size() == 2, "$map takes pairs, as in [[key, value]]");
                 element.forEach(half -> parts.add(toValue(half)));
+                require(keys.add(parts.get(parts.size() - 2)), "two pairs of a $map have the same key");
             } else {
                 parts.add(toValue(element));
             }

@@ -8,9 +8,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.raw.Raw;
-import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.view.CountedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
@@ -18,18 +16,13 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** One transaction that is given as conditions and writes. All of it is checked before anything is sent. */
@@ -38,12 +31,10 @@ final class CommitRequest {
     private static final int MAX_CONDITIONS = 100;
 
     private static final int MAX_WRITES = 10_000;
-    private static final int MAX_SHARES = 100;
 
     private final TransactionOptions options;
     private final List<Consumer<Transaction>> steps = new ArrayList<>();
-    private final Set<String> names = new LinkedHashSet<>();
-    private final Map<String, ShareIdentity> shares = new ConcurrentHashMap<>();
+    private final NamedShares shares = new NamedShares();
 
     CommitRequest(Arguments body) {
         body.only("id", "label", "if", "writes");
@@ -54,14 +45,10 @@ final class CommitRequest {
         List<Arguments> writes = body.list("writes", MAX_WRITES);
         TypedJson.require(!writes.isEmpty(), "\"writes\" must have at least one write");
         addAll("writes", writes, this::addWrite);
-        TypedJson.require(names.size() <= MAX_SHARES, "a commit may name " + MAX_SHARES + " shares at most");
     }
 
     CompletableFuture<Answer> run(HawserClient hawser) {
-        return CompletableFuture.allOf(names.stream()
-                        .map(name -> hawser.remoteAsync(name)
-                                .thenAccept(share -> shares.put(name, ((CountedShare) share).identity())))
-                        .toArray(CompletableFuture<?>[]::new))
+        return shares.findAll(hawser)
                 .thenCompose(found -> hawser.runAsync(options, tx -> steps.forEach(step -> step.accept(tx))))
                 .thenApply(Answer::of);
     }
@@ -105,12 +92,7 @@ final class CommitRequest {
         if (collection == null) {
             throw new IllegalArgumentException("\"collection\" is missing");
         }
-        var unused = Reference.replaceAll(entry.object(), reference -> {
-            if (reference.generation() == TypedJson.CURRENT_GENERATION) {
-                names.add(reference.share());
-            }
-            return reference;
-        });
+        shares.addReferencesIn(entry.object());
         Key key = Objects.requireNonNull(entry.key());
         add(
                 entry,
@@ -148,20 +130,11 @@ final class CommitRequest {
     }
 
     private byte[] objectOf(JsonEntry entry) {
-        return Reference.replaceAll(
-                entry.object(),
-                reference -> reference.generation() == TypedJson.CURRENT_GENERATION
-                        ? new Reference(
-                                reference.share(), shareNamed(reference.share()).generation(), reference.key())
-                        : reference);
+        return shares.withGenerations(entry.object());
     }
 
     private void add(JsonEntry entry, Consumer<ShareWriter> step) {
-        names.add(entry.share());
-        steps.add(tx -> step.accept(Raw.writer(tx, shareNamed(entry.share()))));
-    }
-
-    private ShareIdentity shareNamed(String name) {
-        return Objects.requireNonNull(shares.get(name));
+        shares.add(entry.share());
+        steps.add(tx -> step.accept(Raw.writer(tx, shares.get(entry.share()))));
     }
 }

@@ -15,8 +15,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.MessageToMessageEncoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -75,6 +77,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         pipeline.addLast(
                 new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
                 new HttpServerKeepAliveHandler(),
+                new OversizeExplainer(),
                 new HttpObjectAggregator(MAX_BODY_BYTES, true),
                 new FlowControlHandler(),
                 this);
@@ -166,6 +169,17 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Only a caller whose token has been accepted may keep its connection. */
     private static void respond(Channel channel, Answer answer, boolean mayStay) {
+        FullHttpResponse response = responseOf(answer);
+        HttpUtil.setKeepAlive(response, mayStay);
+        channel.writeAndFlush(response).addListener(written -> channel.config().setAutoRead(mayStay));
+    }
+
+    /** Returns a refusal in the form that all of this interface's have. */
+    public static FullHttpResponse errorResponse(HttpResponseStatus status, String text) {
+        return responseOf(Answer.error(status.code(), text));
+    }
+
+    private static FullHttpResponse responseOf(Answer answer) {
         byte[] body = (answer.body() + "\n").getBytes(StandardCharsets.UTF_8);
         var response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
@@ -176,8 +190,26 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         if (answer.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
-        HttpUtil.setKeepAlive(response, mayStay);
-        channel.writeAndFlush(response).addListener(written -> channel.config().setAutoRead(mayStay));
+        return response;
+    }
+
+    /** Gives a text to the empty answer with which the aggregator refuses a large body. */
+    private static final class OversizeExplainer extends MessageToMessageEncoder<FullHttpResponse> {
+        @Override
+        public boolean acceptOutboundMessage(Object message) {
+            return message instanceof FullHttpResponse response
+                    && response.status().equals(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE)
+                    && !response.content().isReadable();
+        }
+
+        @Override
+        protected void encode(ChannelHandlerContext context, FullHttpResponse empty, List<Object> out) {
+            FullHttpResponse explained = errorResponse(
+                    empty.status(),
+                    "A body may have %d MiB at most. Split the commit into several.".formatted(MAX_BODY_BYTES >> 20));
+            HttpUtil.setKeepAlive(explained, HttpUtil.isKeepAlive(empty));
+            out.add(explained);
+        }
     }
 
     @Override

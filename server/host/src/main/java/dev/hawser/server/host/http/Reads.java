@@ -17,6 +17,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Reference;
@@ -93,7 +94,13 @@ record Reads(HawserClient hawser) {
         if (value == null) {
             throw new IllegalArgumentException("\"value\" is missing");
         }
-        return hawser.findEncodedAsync(query.text("index"), TypedJson.toValue(value))
+        String index = query.text("index");
+        byte[] holder = Fields.of("", TypedJson.toValue(value));
+        var shares = new NamedShares();
+        shares.addReferencesIn(holder);
+        return shares.findAll(hawser)
+                .thenApply(found -> Objects.requireNonNull(Fields.find(shares.withGenerations(holder), "")))
+                .thenCompose(sought -> hawser.findEncodedAsync(index, Values.copy(sought)))
                 .thenApply(matches -> {
                     ObjectNode body = Answer.object();
                     ArrayNode entries = body.putArray("entries");

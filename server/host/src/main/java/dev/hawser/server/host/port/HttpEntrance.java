@@ -1,21 +1,17 @@
 package dev.hawser.server.host.port;
 
 import dev.hawser.server.host.http.HttpApi;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /** Checks the head of each HTTP request. The first one decides whether the connection is a WebSocket, or is for the JSON interface. */
@@ -133,11 +129,8 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     }
 
     static void refuse(ChannelHandlerContext context, HttpResponseStatus status, String text) {
-        var response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text + ".\n", StandardCharsets.UTF_8));
-        response.headers()
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
-                .set(HttpHeaderNames.CONNECTION, "close");
+        var response = HttpApi.errorResponse(status, text + ".");
+        response.headers().set(HttpHeaderNames.CONNECTION, "close");
         context.writeAndFlush(response);
         context.close();
     }

@@ -8,6 +8,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.KeyType;
+import dev.hawser.kernel.values.NormalForm;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.directory.IndexEntry;
@@ -120,13 +121,16 @@ public final class ValueIndex {
                 && Arrays.equals(array, keyStart, kind, name, 0, name.length);
     }
 
-    /** Returns the value that an object has, which is empty if the field is missing or null. For a patch that leaves it alone, it returns null. */
+    /**
+     * Returns the normal form of the value that an object has, which is empty if the field is missing or null. For a patch that leaves it
+     * alone, it returns null.
+     */
     public @Nullable Slice valueIn(byte[] fields, int from, int to, boolean isPatch) {
         Slice value = Fields.find(fields, from, to, field);
         if (value == null) {
             return isPatch ? null : NO_VALUE;
         }
-        return Tag.NULL.marks(value) ? NO_VALUE : value;
+        return Tag.NULL.marks(value) ? NO_VALUE : NormalForm.of(value);
     }
 
     public boolean has(byte @Nullable [] object, Slice value) {

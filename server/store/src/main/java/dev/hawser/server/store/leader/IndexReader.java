@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.NormalForm;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Indexes;
@@ -118,7 +119,7 @@ final class IndexReader {
             if (index.hasShareAbove(ask.highestShare())) {
                 return ToHistory.Unreadable.ELSEWHERE;
             }
-            Slice value = isForDuplicates() ? duplicatedValue() : ask.value();
+            Slice value = isForDuplicates() ? duplicatedValue() : NormalForm.of(ask.value());
             long hash = index.hashOf(value);
             List<Integer> holders = new ArrayList<>();
             int most = isForDuplicates() ? SHOWN_DUPLICATES : MAX_HITS + 1;

@@ -1,0 +1,77 @@
+package dev.hawser.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.FeedChange;
+import dev.hawser.Hawser;
+import dev.hawser.HistoryQuery;
+import dev.hawser.Share;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What has been stored is found by the input that stored it. */
+class SoughtValuesTest {
+    private static final TestCluster CLUSTER = TestCluster.start();
+    private final Hawser hawser = CLUSTER.connect();
+
+    sealed interface Place {}
+
+    sealed interface OnLand extends Place {}
+
+    record Slot(int row) implements OnLand {}
+
+    record Bay(int row) implements Place {}
+
+    record Box(Place place, OnLand stack, Slot home) {}
+
+    record Visit(UUID id, String gate) {}
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"place", "stack", "home"})
+    void aRecordOfASealedTypeIsFoundHoweverItsFieldIsDeclared(String field) throws Exception {
+        var boxes = hawser.create(field).map("boxes", Box.class);
+        hawser.run(tx -> {
+            boxes.put(tx, "a", new Box(new Slot(1), new Slot(1), new Slot(1)));
+            boxes.put(tx, "b", new Box(new Bay(1), new Slot(2), new Slot(2)));
+        });
+        hawser.admin(
+                "create-index",
+                "{\"name\":\"%1$s\",\"pattern\":\"%1$s\",\"map\":\"boxes\",\"field\":\"%1$s\"}".formatted(field));
+
+        assertThat(hawser.find(field, new Slot(1))).hasSize(1);
+        assertThat(hawser.findAsync(field, new Slot(1)).join()).hasSize(1);
+    }
+
+    @Test
+    void theHistoryTakesAUuidInCapitalsButTellsStringsApart() throws Exception {
+        String text = "123e4567-e89b-12d3-a456-426614174000";
+        String capitals = text.toUpperCase(Locale.ROOT);
+        Share share = hawser.create("gate");
+        hawser.run(tx -> {
+            share.map("byId", UUID.class, Integer.class).put(tx, UUID.fromString(text), 1);
+            share.map("byText", Integer.class).put(tx, text, 1);
+            share.map("byVisit", Visit.class, Integer.class).put(tx, new Visit(UUID.fromString(text), "n"), 1);
+        });
+
+        assertThat(collectionsWith(capitals)).containsExactly("byId");
+        assertThat(collectionsWith("[" + capitals + ", n]")).containsExactly("byVisit");
+        assertThat(collectionsWith("[" + capitals + ", N]")).isEmpty();
+    }
+
+    private List<String> collectionsWith(String key) {
+        return hawser.history(HistoryQuery.of("gate").key(key))
+                .flatMap(commit -> commit.changes().stream())
+                .map(FeedChange::collection)
+                .toList();
+    }
+}

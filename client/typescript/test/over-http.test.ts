@@ -1,0 +1,121 @@
+import { request } from 'node:http';
+import { json } from 'node:stream/consumers';
+import { expect, test } from 'vitest';
+import { Decimal, Instant, type SharedMap, Uuid } from '../src/index.js';
+import { useCluster } from './support/cluster.js';
+
+// The same values go through HTTP and through the library.
+const cluster = useCluster('plain');
+
+function http(path: string, body?: object, headers = {}): Promise<{ status: number | undefined; body: unknown }> {
+  return new Promise((resolve, reject) => {
+    request(`http://${cluster.addresses}/v1/${path}`, { method: body ? 'POST' : 'GET', headers }, (response) =>
+      json(response).then((body) => resolve({ status: response.statusCode, body }), reject),
+    )
+      .on('error', reject)
+      .end(body && JSON.stringify(body));
+  });
+}
+
+const put = (share: string, key: string, value: unknown) =>
+  http('commit', { writes: [{ share, collection: 'boxes', key, value }] });
+
+async function indexed(share: string) {
+  const hawser = await cluster.connect();
+  const boxes = (await hawser.create(share)).map<{ slot: unknown }>('boxes');
+  await hawser.admin('create-index', { name: share, pattern: share, map: 'boxes', field: 'slot', unique: true });
+  await hawser.find(share, 0);
+  return { hawser, boxes };
+}
+
+/** Returns a value as the library takes it, and as JSON. */
+function draw(
+  random: (bound: number) => number,
+  boxes: SharedMap<string, { slot: unknown }>,
+  depth = 0,
+): [unknown, unknown] {
+  const decimal = ['0.00000025', '0.00000000', '007.50', '-0.00', '12E+3', '12.50'][random(6)]!;
+  const id = '123E4567-E89B-12D3-A456-426614174000';
+  const choices: [unknown, unknown][] = [
+    [null, null],
+    [2.5, 2.5],
+    ['A', 'A'],
+    [new Decimal(decimal), { $decimal: decimal }],
+    [new Uuid(id), { $uuid: id }],
+    [new Instant(60), { $instant: '1970-01-01 01:01:00+01' }],
+    [boxes.ref('a'), { $ref: { share: boxes.share, collection: 'boxes', key: 'a' } }],
+  ];
+  if (depth === 2 || random(3) === 0) return choices[random(choices.length)]!;
+  const [[a, jsonA], [b, jsonB]] = [draw(random, boxes, depth + 1), draw(random, boxes, depth + 1)];
+  const holders: [unknown, unknown][] = [
+    [
+      { b, a },
+      { a: jsonA, b: jsonB },
+    ],
+    [
+      [a, b],
+      [jsonA, jsonB],
+    ],
+    [new Set([b, a]), { $set: [jsonA, jsonB] }],
+    [new Map([[a, b]]), { $map: [[jsonA, jsonB]] }],
+  ];
+  return holders[random(holders.length)]!;
+}
+
+// journal/bugs/a-null-from-http-passes-a-unique-index.md
+// journal/bugs/http-find-misses-a-reference.md
+test('what either stores, both find and refuse as a duplicate, and a guard on it holds', async () => {
+  const { hawser, boxes } = await indexed('drawn');
+  let state = 7919;
+  const random = (bound: number) => (state = (state * 48271) % 0x7fffffff) % bound;
+
+  for (let row = 0; row < 60; row++) {
+    const [slot, asJson] = draw(random, boxes).map((tier) => ({ row, tier }));
+    const [key, story] = [`${row}`, JSON.stringify(asJson)];
+    const ways = [
+      async (key: string) => (await put('drawn', key, { slot: asJson })).status === 200,
+      async (key: string) =>
+        (await hawser.tryTransact((tx) => boxes.overwrite(tx, key, { slot }))).status === 'committed',
+    ];
+
+    expect([await ways[row % 2]!(key), await ways[1 - (row % 2)]!('twin')], story).toEqual([true, false]);
+    expect(await hawser.find('drawn', slot), story).toMatchObject([{ key }]);
+    const { body } = await http(`find?index=drawn&valueJson=${encodeURIComponent(story)}`);
+    expect(body, story).toMatchObject({ entries: [{ key }] });
+    await hawser.transact((tx) => boxes.update(tx, key, { onlyIf: { slot } }));
+  }
+});
+
+test('a decimal that release 0.4.0 has stored as it was given equals its usual form', async () => {
+  const { hawser, boxes } = await indexed('odd');
+  const slot = new Decimal('2.5E-7');
+  await put('odd', 'old', { $object: btoa('\x04slot\x0b\x0e0.00000025') });
+
+  expect(await hawser.find('odd', slot)).toMatchObject([{ key: 'old', value: { slot } }]);
+  expect(await hawser.tryTransact((tx) => boxes.put(tx, 'new', { slot }))).toMatchObject({ reason: 'duplicate' });
+  await hawser.transact((tx) => boxes.update(tx, 'old', { onlyIf: { slot } }));
+});
+
+// journal/bugs/an-http-null-stops-a-queue.md
+// journal/bugs/an-http-413-has-no-error-text.md
+test.for<[string, number, () => ReturnType<typeof http>]>([
+  ['cannot be null', 400, () => put('refusals', 'a', null)],
+  [
+    'same key',
+    400,
+    () =>
+      put('refusals', 'a', {
+        $map: [
+          [1, 2],
+          [{ $float: '1' }, 3],
+        ],
+      }),
+  ],
+  ['4 MiB', 413, () => put('refusals', 'a', 'x'.repeat(4 << 20))],
+  ['4 MiB', 413, () => http('commit', {}, { 'Content-Length': 5 << 20, Expect: '100-continue' })],
+  ['localhost', 403, () => http('shares', undefined, { Origin: 'https://other.example' })],
+])('a refusal says "%s" in its error: %i', async ([words, status, send]) => {
+  await (await cluster.connect()).create('refusals');
+
+  expect(await send()).toEqual({ status, body: { error: expect.stringContaining(words) } });
+});
