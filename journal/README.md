@@ -158,6 +158,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [cut-off-gateways](cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |
 | [instruments](instruments.md) | How are a handoff, its floor and the stages of a commit timed on machines whose clocks do not agree? |
+| [pending-view](pending-view.md) | How does a page know that an optimistic commit has arrived? |
 | [crowd](crowd.md) | How can the port run on a thousand machines, of which some go missing, and which JVMs suit one core? |
 | [forged-records](forged-records.md) | How is the log kept from taking stored bytes for its own records, and a group from going on after it has lost some? |
 | [true-answers](true-answers.md) | How is an effect ordered after its cause, and what is a call told when it runs out of time? |

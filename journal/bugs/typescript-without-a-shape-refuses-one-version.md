@@ -1,10 +1,12 @@
 # Without a shape, TypeScript refuses some programs of one version
 
-Reports: none. Harm: broken promise. State: a limit.
+Reports: K33. Harm: broken promise. State: open.
+
+**For users.** TypeScript refuses some correct transactions, such as one that logs a field of a record, until you declare the record's shape.
 
 **Found by** [trying the clients](../trying-the-clients.md) on real servers.
 
-**How it showed.** Nine of eleven small programs that were chosen to provoke it got a `MappingError`, with no other version about. They leave out an optional field, change a union's member, drop a dictionary's or a map key's field, delete a box and log its number, take a job and edit its box, use one field's name for two types (two programs), or use one collection's name for two types. With shapes, all commit but the one with optional fields in a map's keys, which needs `'any'`. Nothing is written or lost. Since [copies whose originals stay](a-rebuilt-box-gives-way-in-typescript.md) are checked, so is a program that reads a record with an optional field and builds one without it.
+**How it showed.** Nine of eleven small programs that were chosen to provoke it got a `MappingError`, with no other version about. They leave out an optional field, change a union's member, drop a dictionary's or a map key's field, delete a box and log its number, take a job and edit its box, use one field's name for two types (two programs), or use one collection's name for two types. With shapes, all commit but the one with optional fields in a map's keys, which needs `'any'`. Nothing is written or lost. Since [copies whose originals stay](a-rebuilt-box-gives-way-in-typescript.md) are checked, so is a program that reads a record with an optional field and builds one without it. Since [copies that gain a field](a-typescript-copy-lacks-unknown-fields.md) are checked, so is a line in a log that repeats a field of a record that was read.
 
 **Cause.** Each makes the very calls of an old program that loses a field or a type, and TypeScript has no types at run time.
 
@@ -12,4 +14,4 @@ Reports: none. Harm: broken promise. State: a limit.
 
 No rule that refuses less is safe. That the process has once written a field does not show that it knows it, since a spread writes unknown fields too. That a built object has a field which the removed one lacks does not show another type, since an old program may add one.
 
-**Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program.
+**Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program. "A program of one version can log the number of a box that it has read" is expected to fail.

@@ -6,6 +6,7 @@ import { objectAfter, readChange } from './kernel/writes.js';
 import { KEY_CODECS, keyTypeOf, Kind, ListPart, splitKey, type Tuple } from './values/collection-keys.js';
 import { decodeAt } from './values/objects.js';
 import { layoutOf, type Shape } from './values/shape.js';
+import { revived, Uuid } from './values/types.js';
 import { idOf, readPosition, timeOf } from './wire/history.js';
 import { formatId, hex, type TransactionId } from './wire/id.js';
 
@@ -38,6 +39,8 @@ export interface FeedChange {
    */
   readonly kind: 'map' | 'set' | 'counter' | 'queue' | 'list' | 'listOrder';
   readonly key: string | number | bigint | Tuple;
+  /** @internal Compares by text, in which the case of a UUID's letters does not count. */
+  hasKey(wanted: FeedChange['key']): boolean;
   /** Decodes the value before the commit, if there was one. Without a shape, the type is the caller's word. */
   before<V = unknown>(shape?: Shape<V>): V | undefined;
   after<V = unknown>(shape?: Shape<V>): V | undefined;
@@ -125,9 +128,18 @@ function toChange({ share, stored, before, after }: Objects): FeedChange | undef
     share,
     collection: parts.name,
     ...entry,
+    hasKey: (wanted) => isSameKey(entry.key, wanted, keyTypeOf(parts.kind) === 'uuid'),
     before: <V>(shape?: Shape<V>) => decode(before, shape) as V | undefined,
     after: <V>(shape?: Shape<V>) => decode(after, shape) as V | undefined,
   };
+}
+
+function isSameKey(key: FeedChange['key'], wanted: FeedChange['key'], isUuid: boolean): boolean {
+  const [parts, texts] = [[key].flat(), [wanted].flat().map((part) => String(revived(part)))];
+  return (
+    parts.length === texts.length &&
+    parts.every((part, i) => String(part) === (isUuid || part instanceof Uuid ? texts[i]!.toLowerCase() : texts[i]))
+  );
 }
 
 /** A list keeps its order twice, of which one side is enough. */

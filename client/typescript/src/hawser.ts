@@ -18,6 +18,7 @@ import type { FeedCommit } from './feed-commit.js';
 import { consumersIn, Feed, type FeedConsumer, type FeedOptions } from './feed.js';
 import { Handle } from './handle.js';
 import { requireWellFormed } from './kernel/keys.js';
+import { requireNumbers } from './kernel/writer.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
 import type { SharedMap } from './collections/map.js';
 import { Lease } from './lease.js';
@@ -25,7 +26,7 @@ import { type HistoryQuery, Past } from './past.js';
 import { keysOf, type Range } from './range.js';
 import { Share } from './share.js';
 import { defaultShortcutPolicy, type ShortcutPolicy } from './shortcut/shortcuts.js';
-import type { TransactionOptions } from './transaction/calls.js';
+import type { CallObserver, TransactionOptions } from './transaction/calls.js';
 import { requireOutsideBody, type Transaction } from './transaction/draft.js';
 import type { ShareCopy } from './view/share-copy.js';
 import type { Hold } from './view/openings.js';
@@ -64,10 +65,7 @@ export interface ShareLocation {
 export class Hawser extends Handle {
   /** @internal */
   readonly queries = new LiveQueries(() => this.#pending.latest);
-  readonly #pending = new PendingView(
-    () => this.#engine.views.latest,
-    () => this.#engine.viewListeners.notify(),
-  );
+  readonly #pending: PendingView;
   readonly #engine: Engine;
   readonly #deadlineMs: number;
   /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
@@ -77,6 +75,7 @@ export class Hawser extends Handle {
     super();
     this.#engine = engine;
     this.#deadlineMs = deadlineMs;
+    this.#pending = new PendingView(engine.views, () => engine.viewListeners.notify());
     engine.viewListeners.add(() => this.state === 'closed' || this.queries.tellListeners());
   }
 
@@ -93,6 +92,7 @@ export class Hawser extends Handle {
       urls.every((url) => url.startsWith('wss:')),
     );
     const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+    requireNumbers({ deadlineMs });
     const startMs = performance.now();
     await tokens.fetchFirst(deadlineMs);
     const openSocket = options.openSocket ?? (await defaultOpener());
@@ -135,7 +135,7 @@ export class Hawser extends Handle {
    * Finds a share without opening it, so nothing of it is downloaded. The result holds nothing, and needs no closing.
    *
    * Its collections work in transactions and in `fetch`. Each read of a key, or of a page of a range, takes a round trip to the share's
-   * leader, after which the body starts again. A blind write takes none. In a transaction these reads are of its snapshot, and are checked
+   * leader, after which the body starts again. Blind writes take one together. In a transaction these reads are of its snapshot, and are checked
    * like any other. Snapshots and watchers need the share open. While it is, transactions read the local copy.
    */
   async remote(name: string): Promise<Share> {
@@ -345,8 +345,9 @@ export class Hawser extends Handle {
     requireWellFormed(label);
     if (longRunning && !(longRunning.bodyMs > 0)) throw new RangeError('longRunning.bodyMs must be positive.');
     const deadlineMs = options.deadlineMs ?? this.#deadlineMs + (longRunning?.bodyMs ?? 0);
-    const commit = (each: typeof body) => this.#engine.calls.run(each, { ...options, deadlineMs });
-    return options.optimistic ? this.#pending.show(body, commit) : commit(body);
+    requireNumbers({ deadlineMs, after: options.after ?? 0 });
+    const commit = (observer?: CallObserver) => this.#engine.calls.run(body, { ...options, deadlineMs }, observer);
+    return options.optimistic ? this.#pending.show(commit) : commit();
   }
 
   /**

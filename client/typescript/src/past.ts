@@ -37,7 +37,6 @@ export interface HistoryQuery {
 }
 
 const after = (time: number): HistoryPosition => ({ commit: endOfTime(time), part: LAST_PART });
-const textOf = (key: FeedChange['key']) => JSON.stringify([key].flat().map(String));
 
 class PastSnapshot extends Snapshot {
   readonly #initialAgeMs: number;
@@ -87,8 +86,7 @@ export class Past {
       consumers,
     });
     const matches = (change: FeedChange) =>
-      (collection === undefined || change.collection === collection) &&
-      (key === undefined || textOf(change.key) === textOf(key));
+      (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));
     const sharesWithMatches = new Set([pattern]);
     for await (const { commits, isCaughtUp } of feed) {
       for (const commit of commits.filter(({ time }) => time <= end)) {

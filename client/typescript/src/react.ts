@@ -80,7 +80,7 @@ export function useShare(name: string, { create = false, ranges }: ShareOptions 
   // A component that mounts while the page is cut off gets the copy that the others show.
   const open = async () =>
     hawser.holdAgain(name, ranges) ?? (create ? hawser.create(name) : hawser.open(name, { ranges }));
-  const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)]);
+  const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)], closeSoon);
   const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
   const isDeleted = () => value?.isDeleted;
   if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);
@@ -88,10 +88,14 @@ export function useShare(name: string, { create = false, ranges }: ShareOptions 
   return value;
 }
 
+/** React runs all of a render's cleanups before its effects. A view that replaces another must still find the share open. */
+const closeSoon = (share: Share) => queueMicrotask(() => share.close());
+
 /** Opens something, and closes it when the dependencies change or the component unmounts, even if it arrives only later. */
 function useOpened<T extends { close(): void }>(
   open: () => Promise<T>,
   dependencies: DependencyList,
+  close = (value: T) => value.close(),
 ): { value?: T; error?: Error } {
   // A render comes before the effects of its change, and must not be given what was opened for the old dependencies.
   const request = useMemo(() => ({}), dependencies);
@@ -106,7 +110,7 @@ function useOpened<T extends { close(): void }>(
     return () => {
       isWanted = false;
       setResult(undefined);
-      opened?.close();
+      if (opened) close(opened);
     };
   }, [request]);
   return result?.request === request ? result : {};

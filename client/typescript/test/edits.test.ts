@@ -94,6 +94,15 @@ test.for<[string, unknown, unknown, Edit]>([
   expect(await race(name, before, newer, edit)).toMatchObject({ failure: refusal, stored: newer });
 });
 
+// journal/bugs/a-blind-typescript-write-races-a-change-of-type.md
+test.fails('a blind update keeps a decimal that has replaced a number since its snapshot', async () => {
+  const edit: Edit = (tx, boxes) => shaped(boxes).update(tx, 'a', { set: { kg: 0.25 } });
+
+  const { stored } = await race('widening', { kg: 1.5 }, { kg: new Decimal('1.50') }, edit);
+
+  expect(stored).toEqual({ kg: new Decimal('0.25') });
+});
+
 test('a refusal that rests on a stale copy does not stand', async () => {
   const edit: Edit = (tx, boxes) => {
     boxes.delete(tx, 'a');
@@ -200,7 +209,7 @@ describe('without a shape', () => {
     expect(() => local.run(edit)).toThrow("'hazard'");
   });
 
-  test('boxes can be edited in place by spreads, each with a line in a log', () => {
+  test('boxes can be edited in place by spreads, each with a line in a log that has fields of its own', () => {
     const [a, b] = [explosive({ number: 'A', kg: 1, state: 'new' }), { number: 'B', kg: 2, state: 'new' }];
     const { local, boxes, stored } = storing({ a, b });
     const log = local.share.queue('log');
@@ -208,7 +217,7 @@ describe('without a shape', () => {
     local.run((tx) =>
       (boxes as SharedMap<string, typeof b>).scan(tx).forEach((box, key) => {
         boxes.put(tx, key, { ...box, kg: 5, state: 'weighed' });
-        log.append(tx, { number: box.number, state: 'weighed', at: 5 });
+        log.append(tx, { box: box.number, state: 'weighed', at: 5 });
       }),
     );
 
@@ -234,18 +243,37 @@ describe('without a shape', () => {
     expect(depart({ number: 'string', hazard: 'string' }, line)).toEqual([{ number: 'MSKU1', at: 5 }]);
   });
 
+  // journal/bugs/typescript-without-a-shape-refuses-one-version.md
+  test.fails('a program of one version can log the number of a box that it has read', () => {
+    const { local, boxes } = storing({ a: { number: 'A', kg: 1 } });
+    const line = (tx: Transaction) => ({ number: (boxes.get(tx, 'a') as { number: string }).number, at: 5 });
+
+    expect(() => local.run((tx) => local.share.queue('log').append(tx, line(tx)))).not.toThrow();
+  });
+
+  test('a copy that gains a field in another collection is refused, though its original stays', () => {
+    const { local, boxes } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    const copy = (tx: Transaction) => ({ number: (boxes.get(tx, 'a') as { number: string }).number, kg: 2, at: 5 });
+
+    expect(() => local.run((tx) => local.share.map('plan').put(tx, 'noted', copy(tx)))).toThrow("'hazard'");
+  });
+
+  // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
+  test.fails('so is a copy of what an earlier snapshot has shown', () => {
+    const { local, boxes, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    const { number } = stored().a as { number: string };
+
+    expect(() => local.run((tx) => boxes.put(tx, 'c', { number, kg: 2 }))).toThrow("'hazard'");
+  });
+
   test('a copy that passes for a new record takes no field from any other, and its original keeps all', () => {
     const [a, b] = [explosive({ number: 'A', kg: 1 }), { number: 'B', kg: 2, hazard: 'toxic' }];
     const { local, boxes, stored } = storing({ a, b });
-    const plan = local.share.map('plan');
-    const typed = boxes as SharedMap<string, { number: string }>;
 
-    local.run((tx) => plan.put(tx, 'noted', { number: typed.require(tx, 'a').number, kg: 1, at: 5 }));
     local.run((tx) => boxes.put(tx, 'c', { number: 'A', kg: 1 }));
 
     expect(() => local.run((tx) => boxes.put(tx, 'b', { number: 'A', kg: 1 }))).toThrow("'hazard'");
     expect(stored()).toEqual({ a, b, c: { number: 'A', kg: 1 } });
-    expect(plan.get(local.snapshot, 'noted')).toEqual({ number: 'A', kg: 1, at: 5 });
   });
 
   test('elements can be copied, added and dropped, and a field can be removed by name', () => {

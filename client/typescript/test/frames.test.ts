@@ -367,3 +367,16 @@ test('an address that now leads to another cluster is passed over, until all do'
   await gateway.refuseAsForeign();
   expect(hawser.state).toBe('closed');
 });
+
+// journal/bugs/an-http-null-stops-a-queue.md
+test('a take gives a null that release 0.4.0 has stored, and does not wait', async () => {
+  const { gateway, hawser, shares } = await ScriptedGateway.start();
+  await gateway.entry(1, 101, { kind: 'put', key: 'jobs\x08a', object: Uint8Array.of(0, 1, 0) });
+  await gateway.endFrame(101);
+  const taken: unknown[] = [];
+
+  void hawser.tryTransact((tx) => taken.push(shares[0]!.queue('jobs').take(tx)));
+  await gateway.pulse();
+
+  expect(taken).toEqual([null]);
+});

@@ -70,7 +70,6 @@ interface Step {
   /** A box from a third place, as the transaction or an earlier snapshot shows it. */
   third: Box | undefined;
   change: Partial<Box>;
-  hasShape: boolean;
 }
 
 const EDITS: Record<string, (step: Step) => void> = {
@@ -114,9 +113,7 @@ const EDITS: Record<string, (step: Step) => void> = {
 
 /** Without a shape only values tell these from other edits, so they are played on boxes that each have their own. */
 const COPYING_EDITS: typeof EDITS = {
-  // A copy that gains a field in another collection is, without a shape, a line in a log about a box that stays.
-  duplicate: ({ store, copy, here, there, a, change, hasShape }) =>
-    store.put(there, copy(a, hasShape || (here - there) % 2 === 0 || !('note' in change) ? change : {})),
+  duplicate: ({ store, copy, there, a, change }) => store.put(there, copy(a, change)),
   giveWay({ store, copy, here, there, a, third, change }) {
     if (!third) return;
     store.put(here, { ...third, kg: 8 });
@@ -172,7 +169,7 @@ function play(
       const [a, b] = [store.get(here), store.get(there)];
       const elsewhere = PLACES.filter((place) => place !== here && place !== there)[seed % 4]!;
       const third = edit[0] !== 'giveWay' ? undefined : seed % 3 === 0 ? store.get(elsewhere) : earlier(elsewhere);
-      if (a) edit[1]({ store, copy: copyBy(way), here, there, a, b, third, change, hasShape });
+      if (a) edit[1]({ store, copy: copyBy(way), here, there, a, b, third, change });
     }
   };
   const storeIn = (tx: Transaction, context: ReadContext): Store => ({

@@ -25,7 +25,7 @@ const microtasks = async () => {
   for (let i = 0; i < 10; i++) await null;
 };
 
-test('moves show at once and on top of each other, while the snapshot has only what is confirmed', async () => {
+test('a move shows at once, while the snapshot and the next move have only what is confirmed', async () => {
   const { hawser, slots, move, yard } = await planner('pending/a');
   await hawser.transact((tx) => slots(0).put(tx, 0, 'box'));
   const shown = record(hawser, (now) => [...yard(now).keys()].map((slot) => [slot, slots(slot).isPending(now, slot)]));
@@ -33,9 +33,9 @@ test('moves show at once and on top of each other, while the snapshot has only w
   const moves = [0, 1].map((from) => hawser.transact((tx) => move(tx, from, from + 1), optimistic));
   await microtasks();
 
-  expect(shown.at(-1)).toEqual([[2, true]]);
+  expect(shown.at(-1)).toEqual([[1, true]]);
   expect([...yard(hawser.snapshot()).keys()]).toEqual([0]);
-  await Promise.all(moves);
+  expect(await Promise.all(moves)).toEqual([true, true]);
   await expect.poll(() => shown.at(-1)).toEqual([[...yard(hawser.snapshot()).keys(), false]]);
 });
 
@@ -94,4 +94,21 @@ test('a filtered list tests only what has changed, and is quiet about the rest',
 
   await expect.poll(() => shown.map((entries) => [...entries!.values()])).toEqual([[30], [40, 30]]);
   expect(tested).toEqual([1, 2, 30, 3, 40]);
+});
+
+// journal/bugs/a-filtered-list-keeps-an-aborted-edit.md
+test('no reader can change a filtered list for the others', async () => {
+  const { hawser, share } = await planner('pending/e');
+  const boxes = share.map<{ seals: Set<string> }>('boxes');
+  await hawser.transact((tx) => boxes.put(tx, 'a', { seals: new Set(['door']) }));
+  const all = boxes.filter(() => true);
+  const rows = all.entries(hawser.snapshot());
+
+  rows.forEach((row) => row.seals.clear());
+  for (const row of [rows.get('a')!, ...rows.values(), ...new Map(rows).values(), [...rows.entries()][0]![1]])
+    row.seals.clear();
+
+  expect(new Map(all.entries(hawser.snapshot()))).toEqual(boxes.scan(hawser.snapshot()));
+  expect(structuredClone(rows)).toEqual(boxes.scan(hawser.snapshot()));
+  expect(() => (rows as Map<string, unknown>).delete('a')).toThrow(TypeError);
 });

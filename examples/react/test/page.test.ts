@@ -143,3 +143,15 @@ test('a component that mounts while its page is cut off gets the copy that the o
 
   await expect.poll(shown).toBe('a=0;a=0;');
 });
+
+// journal/bugs/a-cut-off-page-loses-its-copy-on-a-change-of-view.md
+test('so does one that replaces the only other in one render', async () => {
+  const { proxy, call, shown } = await visitHarness();
+  await call('render', proxy.address, ['a', 'b']);
+  await expect.poll(shown).toBe('a=0;b=0;');
+
+  proxy.cut();
+  await call('render', proxy.address, ['b', 'a']);
+
+  await expect.poll(shown).toBe('b=0;a=0;');
+});

@@ -3,7 +3,7 @@ import type { UpdateResult } from '../compute/results.js';
 import { compile, type Update } from '../compute/update.js';
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
-import { patched, readFields, writeFields } from '../kernel/fields.js';
+import { NO_BYTES, patched, readFields } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
 import { count, type Entry, scan } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
@@ -100,9 +100,8 @@ export abstract class SharedCollection extends Handle {
   /** Writes a value by the rule of `SharedMap.put`. */
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
     const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
-    const stored = writer.peek(key);
-    if (stored) tx.edits.meet(site, stored, 'removed');
-    else this.#sample(tx, site);
+    const stored = tx.edits.remove(site, writer);
+    if (!stored) tx.edits.sample(site, writer, this.valueRange);
     const [encoded, built] = tx.edits.encode(site, value, 'put');
     const object = objectOf(encoded);
     const [first] = built;
@@ -127,13 +126,16 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected overwriteObject(tx: Transaction, key: Key, value: unknown): void {
-    writeWhole(this.writer(tx), key, objectOf(tx.edits.encode(this.#siteOf(tx, key), value, 'new')[0]));
+    const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
+    const object = objectOf(tx.edits.encode(site, value, 'new')[0]);
+    this.#discard(tx, key, 'overwritten');
+    writeWhole(writer, key, object);
   }
 
   protected appendObject(tx: Transaction, value: unknown): void {
-    const site = this.#siteOf(tx, this.prefix);
-    this.#sample(tx, site);
-    this.writer(tx).write({
+    const [writer, site] = [this.writer(tx), this.#siteOf(tx, this.prefix)];
+    tx.edits.sample(site, writer, this.valueRange);
+    writer.write({
       kind: 'append',
       key: this.prefix,
       object: objectOf(tx.edits.encode(site, value, 'put')[0]),
@@ -141,22 +143,20 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected deleteObject(tx: Transaction, key: Key): void {
+    this.#discard(tx, key, 'removed');
+    this.writer(tx).write({ kind: 'delete', key });
+  }
+
+  /** Notes an object that goes, and that no value takes the place of. So it has a site of its own. */
+  #discard(tx: Transaction, key: Key, meeting: 'removed' | 'overwritten'): void {
     const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
-    const stored = writer.peek(key);
-    if (stored) tx.edits.meet(site, stored, 'removed');
+    tx.edits.remove(site, writer, meeting);
     if (writer.isUnseen(key)) tx.edits.removeBlindly(site, true);
-    writer.write({ kind: 'delete', key });
   }
 
   /** The keys under which the collection has its values. */
   protected get valueRange(): KeyRange {
     return this.range;
-  }
-
-  /** A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
-  #sample(tx: Transaction, site: Site): void {
-    const [sample] = tx.edits.wantsSampleOf(site) ? scan(site.reader.base.tree, this.valueRange, 1) : [];
-    if (sample) tx.edits.meet({ ...site, key: sample.key }, sample.object, 'sample');
   }
 
   #siteOf(context: ReadContext, key: Key): Site {
@@ -187,9 +187,9 @@ export abstract class SharedCollection extends Handle {
 
   #patchFor(tx: Transaction, key: Key, set: object): Uint8Array {
     const [writer, site, names] = [this.writer(tx), this.#siteOf(tx, key), namesIn(set)];
-    const replaced = [...readFields(writer.peek(key))].filter(([name]) => names.includes(name));
-    tx.edits.meet(site, writeFields(new Map(replaced)), 'removed');
-    if (replaced.length < names.length) this.#sample(tx, site);
+    if (names.length === 0) return NO_BYTES;
+    const stored = readFields(tx.edits.remove(site, writer, 'removed', names));
+    if (!names.every((name) => stored.has(name))) tx.edits.sample(site, writer, this.valueRange);
     const [encoded, built] = tx.edits.encode(site, set, 'patch');
     if (built.length > 0) writer.getUnlessWritten(key);
     if (writer.isUnseen(key)) tx.edits.removeBlindly(site, false, names);

@@ -77,6 +77,17 @@ export class Index<A, K, V> extends Handle {
     return this.#revision;
   }
 
+  /** @internal Returns the keys with the attribute, each with a function that decodes its value anew. */
+  decoders(context: ReadContext, attribute: A): Map<K, () => V> {
+    const { tree } = this.#moveTo(context);
+    const entries = this.#keysWith(attribute)
+      .sort()
+      .map((key) => ({ key, object: get(tree, key)! }));
+    return new Map(
+      entries.map((entry) => [this.#source.keyAt(entry.key), this.#source.decode.bind(this.#source, entry)]),
+    );
+  }
+
   #keysWith(attribute: A): Key[] {
     return [...(this.#keysByAttribute.get(contentOf(attribute)) ?? [])];
   }

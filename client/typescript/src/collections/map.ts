@@ -3,6 +3,7 @@ import type { Update } from '../compute/update.js';
 import { HawserError, KeyOccupiedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Entry, get } from '../kernel/tree.js';
+import { requireNumbers } from '../kernel/writer.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, type KeyCodec } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
@@ -110,6 +111,7 @@ export class SharedMap<K, V> extends SharedCollection {
     context: ReadContext,
     { from, to, limit, backwards }: { from?: K; to?: K; limit?: number; backwards?: boolean } = {},
   ): Map<K, V> {
+    requireNumbers({ limit: limit ?? 0 });
     const range = {
       from: from === undefined ? this.range.from : this.#encode(from),
       to: to === undefined ? this.range.to : this.#encode(to),

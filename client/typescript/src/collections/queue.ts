@@ -44,7 +44,9 @@ export class SharedQueue<V> extends SharedCollection {
 
   /** Removes and returns the first value. If there is none, the transaction waits for one, until its deadline. */
   take(tx: Transaction): V {
-    return this.poll(tx) ?? tx.awaitChange();
+    const value = this.poll(tx);
+    // Release 0.4.0 let HTTP append a null.
+    return value === undefined ? tx.awaitChange() : value;
   }
 
   values(context: ReadContext): V[] {

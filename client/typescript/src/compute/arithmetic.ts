@@ -1,5 +1,6 @@
 import { narrowed } from '../kernel/writer.js';
-import { Decimal, Duration, Instant, revived } from '../values/types.js';
+import { formatDecimal, parseDecimal } from '../values/decimal-text.js';
+import { Decimal, Duration, Instant, INSTANT_SECONDS, revived } from '../values/types.js';
 import { isA } from '../values/values.js';
 import type { Operator, Relation } from './expression.js';
 
@@ -22,7 +23,7 @@ const MAX_DIGITS = 64;
 const RANGES = {
   integer: [-(2n ** 63n), 2n ** 63n],
   decimal: [1n - 10n ** BigInt(MAX_DIGITS), 10n ** BigInt(MAX_DIGITS)],
-  instant: [-31_557_014_167_219_200n * BILLION, 31_556_889_864_403_200n * BILLION],
+  instant: [INSTANT_SECONDS.from * BILLION, INSTANT_SECONDS.to * BILLION],
   duration: [-(2n ** 63n) * BILLION, 2n ** 63n * BILLION],
 } as const;
 
@@ -66,26 +67,16 @@ function parse(value: unknown): Quantity | undefined {
     );
   }
   if (!(value instanceof Decimal)) return undefined;
-  const [, whole, fraction = '', exponent = '0'] = /^([^.E]+)(?:\.(\d+))?(?:E(.+))?$/.exec(value.text)!;
-  return exact('decimal', BigInt(whole! + fraction), fraction.length - Number(exponent));
+  const { digits, scale } = parseDecimal(value.text);
+  return exact('decimal', BigInt(digits), scale);
 }
 
 export function fromQuantity(value: Quantity): number | bigint | Decimal | Instant | Duration {
   if (typeof value === 'number') return value;
   if (value.kind === 'integer') return narrowed(value.units);
-  if (value.kind === 'decimal') return new Decimal(textOf(value));
+  if (value.kind === 'decimal') return new Decimal(formatDecimal({ digits: String(value.units), scale: value.scale }));
   const nanos = ((value.units % BILLION) + BILLION) % BILLION;
   return new (value.kind === 'instant' ? Instant : Duration)(narrowed((value.units - nanos) / BILLION), Number(nanos));
-}
-
-/** Returns the text that Java gives a decimal. */
-function textOf({ units, scale }: Exact): string {
-  const [sign, digits] = units < 0n ? ['-', String(-units)] : ['', String(units)];
-  const withPoint = (text: string, after: number) =>
-    after > 0 ? `${text.slice(0, -after)}.${text.slice(-after)}` : text;
-  const exponent = digits.length - 1 - scale;
-  if (scale >= 0 && exponent >= -6) return sign + withPoint(digits.padStart(scale + 1, '0'), scale);
-  return `${sign}${withPoint(digits, digits.length - 1)}E${exponent < 0 ? '' : '+'}${exponent}`;
 }
 
 /** Makes an integer a double or a decimal, if that is wanted. */

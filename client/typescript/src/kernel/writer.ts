@@ -10,6 +10,12 @@ export function toI64(value: number | bigint): bigint {
   return BigInt(value);
 }
 
+/** Throws for an option that is NaN, or would become that, as every comparison with it would be false. */
+export function requireNumbers(options: Readonly<Record<string, number>>): void {
+  for (const [name, value] of Object.entries(options))
+    if (Number.isNaN(Number(value))) throw new RangeError(`The option '${name}' must be a number, not ${value}.`);
+}
+
 /** Returns a number if that loses nothing. */
 export function narrowed(value: bigint): number | bigint {
   return Number.isSafeInteger(Number(value)) ? Number(value) : value;
@@ -44,7 +50,9 @@ export class Writer {
     return this;
   }
 
+  /** A gateway ends the session of a process that sends it what it cannot decode, so that must fail here. */
   varint(value: number): this {
+    if (!Number.isSafeInteger(value) || value < 0) throw new RangeError(`${value} is no whole number from 0 to 2^53.`);
     for (; value >= 0x80; value = Math.floor(value / 0x80)) this.byte((value % 0x80) | 0x80);
     return this.byte(value);
   }

@@ -22,6 +22,8 @@ export interface Need {
   readonly selection: Selection;
 }
 
+export const isOutage = (failure: unknown): boolean => failure instanceof RefusedError && failure.reason !== 'denied';
+
 const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/${name}`;
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
@@ -135,7 +137,7 @@ export class Extracts {
 
   #ask(need: Need, timeoutMs: number): Promise<Incoming<'fetched'> | Error> {
     return this.fetcher.fetch(need, this.time, this.latest, timeoutMs).catch((failure: Error) => {
-      if (failure instanceof RefusedError && failure.reason !== 'denied') throw failure;
+      if (isOutage(failure)) throw failure;
       return failure;
     });
   }

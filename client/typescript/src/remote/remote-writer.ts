@@ -1,11 +1,12 @@
-import { type Key, type Span, successor } from '../kernel/keys.js';
+import { type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
 import { allOf, type Selection } from '../kernel/selection.js';
-import { scan } from '../kernel/tree.js';
+import { type Entry, put, scan } from '../kernel/tree.js';
 import type { OtherForms } from '../transaction/other-forms.js';
 import { ShareWriter } from '../transaction/share-writer.js';
 import { ShareCopy } from '../view/share-copy.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import type { Fetched, Need } from './extracts.js';
+import type { Glimpses } from './glimpses.js';
 
 /** One run's work on a share that is not open. What ends the run is recorded as well as thrown, since a body may swallow the error. */
 export class RemoteWriter extends ShareWriter {
@@ -19,6 +20,7 @@ export class RemoteWriter extends ShareWriter {
     readonly fetched: Fetched,
     otherForms?: OtherForms,
     private readonly suspects?: ReadonlySet<Key>,
+    private readonly glimpses?: Glimpses,
   ) {
     super(new ShareCopy(fetched.place?.share ?? 0, share, fetched.copy.tree), otherForms);
     this.samples = fetched.copy.samples;
@@ -66,6 +68,25 @@ export class RemoteWriter extends ShareWriter {
 
   override peek(key: Key): Uint8Array | undefined {
     if (this.suspects?.has(key)) this.load(allOf(key));
+    if (this.#isMissing(key) && this.writesTo(key).length === 0)
+      for (const { object } of this.#glimpseOf(key) ?? []) this.tree = put(this.tree, key, object);
     return super.peek(key);
+  }
+
+  override isUnfetched(key: Key): boolean {
+    return this.isUnseen(key) && this.#isMissing(key) && !this.#glimpseOf(key);
+  }
+
+  override sampleOf(range: KeyRange): Entry[] | undefined {
+    const found = scan(this.base.tree, range, 1);
+    return found.length > 0 || !this.#isMissing(range) ? found : undefined;
+  }
+
+  #isMissing(span: Span): boolean {
+    return this.fetched.copy.missingOf(allOf(span)) !== undefined;
+  }
+
+  #glimpseOf(key: Key): Entry[] | undefined {
+    return this.glimpses?.of({ share: this.base.identity, selection: allOf(key) });
   }
 }

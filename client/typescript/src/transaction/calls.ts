@@ -13,7 +13,7 @@ import { Admission } from './admission.js';
 import { Breather } from './breather.js';
 import { Call } from './call.js';
 import { type Answer, Delivery } from './delivery.js';
-import type { Transaction } from './draft.js';
+import type { Draft, Transaction } from './draft.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
@@ -64,6 +64,13 @@ export interface LongRunning {
   readonly outline: (tx: Transaction) => void;
 }
 
+/** Hears of a call's steps as they happen, and so before any listener of the application runs. */
+export interface CallObserver {
+  onRun(draft: Draft): void;
+  /** Is told the final answer to the last run's attempt. */
+  onAnswer(answer: Answer): void;
+}
+
 /** The transactions in progress. */
 export class Calls {
   readonly admission = new Admission(
@@ -105,6 +112,7 @@ export class Calls {
   async run<T>(
     body: (tx: Transaction) => T,
     options: TransactionOptions & { deadlineMs: number },
+    observer?: CallObserver,
   ): Promise<Outcome<T>> {
     options.signal?.throwIfAborted();
     const refusal = this.#refusalAtOnce(options.deadlineMs, options.id);
@@ -121,6 +129,7 @@ export class Calls {
       options.onDurable,
       options.longRunning,
       options.signal,
+      observer,
     );
     this.#byId.set(call.id, call);
     let isKnown = true;

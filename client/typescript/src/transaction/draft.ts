@@ -1,5 +1,6 @@
 import type { Key } from '../kernel/keys.js';
 import { type Extracts, NOTHING } from '../remote/extracts.js';
+import type { Glimpses } from '../remote/glimpses.js';
 import { RemoteWriter } from '../remote/remote-writer.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import { Results } from '../compute/results.js';
@@ -109,7 +110,7 @@ export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
-  readonly edits = new Edits();
+  readonly edits: Edits;
   readonly remoteWriters: RemoteWriter[] = [];
   readonly results = new Results();
   awaitsChange = false;
@@ -125,9 +126,11 @@ export class Draft extends TrackedReads implements Transaction {
     private readonly remotes?: {
       extracts(snapshot: Snapshot): Extracts;
       readonly suspects: ReadonlySet<Key> | undefined;
+      readonly glimpses: Glimpses;
     },
   ) {
     super(snapshot, otherForms);
+    this.edits = new Edits(remotes?.glimpses);
   }
 
   /** Returns how the body ended, or nothing if the run has to wait and be repeated. It throws only for a misuse. */
@@ -171,6 +174,7 @@ export class Draft extends TrackedReads implements Transaction {
       remotes.extracts(snapshot).of(identity),
       this.otherForms,
       remotes.suspects,
+      remotes.glimpses,
     );
     this.remoteWriters.push(writer);
     if (!writer.fetched.place) writer.load(NOTHING);

@@ -1,7 +1,11 @@
 import { MappingError } from '../errors.js';
-import type { Fields } from '../kernel/fields.js';
-import { type Key, keyOfBytes, keyOfText, textOfKey } from '../kernel/keys.js';
+import { type Fields, readFields, writeFields } from '../kernel/fields.js';
+import { type Key, keyOfBytes, keyOfText, type KeyRange, textOfKey } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
+import { allOf } from '../kernel/selection.js';
+import type { Entry } from '../kernel/tree.js';
+import type { Need } from '../remote/extracts.js';
+import type { Glimpses } from '../remote/glimpses.js';
 import { describeKey } from '../values/collection-keys.js';
 import { valueIn } from '../values/objects.js';
 import { type Layout, signaturesIn } from '../values/shape.js';
@@ -21,6 +25,7 @@ import {
 } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import { entryOf, findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
+import type { ShareWriter } from './share-writer.js';
 
 /** One use of a key. A write and the value that it replaces have the same one. */
 export interface Site {
@@ -31,7 +36,7 @@ export interface Site {
 }
 
 /** How a run has met a stored value. A sample is another entry of a collection, which only shows the kinds of its fields. */
-type Meeting = 'read' | 'removed' | 'sample';
+type Meeting = 'read' | 'removed' | 'overwritten' | 'sample';
 
 /** What JSON makes of the values that it cannot hold. */
 const JSON_FORMS = new Map<number | undefined, number>([
@@ -45,9 +50,12 @@ const JSON_FORMS = new Map<number | undefined, number>([
  */
 export class Edits {
   /** Stored values are taken apart only when that is needed, which it never is in a run that writes nothing. */
-  #unexamined: [Site, Uint8Array, Meeting, isOwn: boolean][] = [];
+  #unexamined: { site: Site; object: Uint8Array; meeting: Meeting; isOwn: boolean; vouches: boolean }[] = [];
   readonly #met: MetRecord[] = [];
   readonly #forms = new Map<string, Set<Key>>();
+  /** A new value takes nothing from those that the run has overwritten. */
+  readonly #formsForNewValues = new Map<string, Set<Key>>();
+  #formsMet = 0;
   /** The tags that are stored in fields of each label, each with a site that has it. */
   readonly #storedTags = new Map<string, Map<number, Site>>();
   #hasTypedValues = false;
@@ -55,11 +63,66 @@ export class Edits {
   readonly #values: [Site, Uint8Array][] = [];
   readonly #sampled = new Set<string>();
   readonly #blindRemovals: [Site, mayHoldRecords: boolean, fields: readonly Key[] | undefined][] = [];
+  readonly #unseen: (Need & { meet(entry: Entry): void })[] = [];
+
+  constructor(private readonly glimpses?: Glimpses) {}
+
+  /** What a run that writes values would have looked at, if all its shares had been open. */
+  get unseen(): readonly Need[] {
+    return this.#values.length > 0 ? this.#unseen : [];
+  }
 
   meet(site: Site, object: Uint8Array, meeting: Meeting): void {
     // What the run has itself written must not vouch for the kinds that it writes.
     const isOwn = meeting !== 'sample' && site.reader.writesTo(site.key).length > 0;
-    this.#unexamined.push([site, object, meeting, isOwn]);
+    this.#unexamined.push({ site, object, meeting, isOwn, vouches: !isOwn });
+  }
+
+  /** Every write that takes an object, or these of its fields, from its key says so here. It is given the object, if that is known. */
+  remove(
+    site: Site,
+    writer: ShareWriter,
+    meeting: Meeting = 'removed',
+    names?: readonly Key[],
+  ): Uint8Array | undefined {
+    const partOf = (object: Uint8Array) =>
+      names ? writeFields(new Map([...readFields(object)].filter(([name]) => names.includes(name)))) : object;
+    const stored = writer.peek(site.key);
+    if (stored) this.meet(site, partOf(stored), meeting);
+    if (writer.isUnfetched?.(site.key)) {
+      const meet = ({ object }: Entry) => this.#meetLate(site, partOf(object), meeting);
+      this.#unseen.push({ share: writer.base.identity, selection: allOf(site.key), meet });
+    }
+    return stored;
+  }
+
+  /** A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
+  sample(site: Site, writer: ShareWriter, values: KeyRange): void {
+    const label = `${writer.base.id}/${values.from}`;
+    if (this.#sampled.has(label)) return;
+    this.#sampled.add(label);
+    const need = { share: writer.base.identity, selection: { ...values, limit: 1, backwards: false } };
+    const samples = writer.sampleOf(values) ?? this.glimpses?.of(need);
+    for (const { key, object } of samples ?? []) this.meet({ ...site, key }, object, 'sample');
+    if (!samples)
+      this.#unseen.push({ ...need, meet: ({ key, object }) => this.#meetLate({ ...site, key }, object, 'sample') });
+  }
+
+  /** A run that had seen the replaced object might not have taken the sample, so nothing that comes late excuses a write. */
+  #meetLate(site: Site, object: Uint8Array, meeting: Meeting): void {
+    this.#unexamined.push({ site, object, meeting, isOwn: false, vouches: false });
+  }
+
+  /** Meets what was unseen, once that has been fetched. Tells whether the run would surely have been the same if it had seen it. */
+  standWithGlimpses(): boolean {
+    const formsBefore = this.#formsMet;
+    for (const need of this.#unseen.splice(0)) this.glimpses!.of(need)!.forEach(need.meet);
+    try {
+      this.#check();
+      return this.#formsMet === formsBefore;
+    } catch {
+      return false; // The next run is refused, or fetches what it has to read.
+    }
   }
 
   /**
@@ -70,19 +133,15 @@ export class Edits {
     this.#blindRemovals.push([site, mayHoldRecords, fields]);
   }
 
-  /** Returns true once for each collection. */
-  wantsSampleOf({ reader, collection }: Site): boolean {
-    return this.#sampled.size < this.#sampled.add(`${reader.base.id}/${collection}`).size;
-  }
-
   /**
    * Encodes a value that is being written, and returns the records in it that the program has built. Of a patch, only the fields'
    * values count. A value that is new is not checked against what the run has met.
    */
   encode(site: Site, value: unknown, how: 'put' | 'patch' | 'new'): [Uint8Array, WrittenRecord[]] {
     const records: WrittenRecord[] = [];
+    const forms = how === 'new' ? this.#formsForNewValues : this.#forms;
     const encoded = encodeValue(value, topOf(site.layout), {
-      formsAt: (at) => (this.#examine(), this.#forms.get(formLabel(site, at)) ?? []),
+      formsAt: (at) => (this.#examine(), forms.get(formLabel(site, at)) ?? []),
       onRecord: (record, at, fields) => {
         const names = new Set(Object.keys(record).map(keyOfText));
         const isBuilt = how !== 'new' && !wasRead(record) && !(how === 'patch' && at.path === '');
@@ -102,6 +161,11 @@ export class Edits {
 
   /** Throws if the run's writes could lose a field, or the type of a value. */
   check(): void {
+    // What it has yet to see may be just what keeps a type.
+    if (this.unseen.length === 0 || !this.glimpses?.isEmpty) this.#check();
+  }
+
+  #check(): void {
     if (this.#values.length === 0) return;
     this.#examine();
     const loss = findLoss(this.#met, this.#written);
@@ -167,15 +231,17 @@ export class Edits {
   }
 
   #examine(): void {
-    for (const [site, object, meeting, isOwn] of this.#unexamined) {
+    for (const { site, object, meeting, isOwn, vouches } of this.#unexamined) {
       walk(valueIn(object), topOf(site.layout), (part, at, fields) => {
         const tag = part[0]!;
-        if (fields && meeting !== 'sample')
-          this.#met.push({ site, at, fields, isRemoved: meeting === 'removed', isOwn });
-        if (isStoredForm(part, at.layout) && (meeting !== 'sample' || tag === Tag.decimal))
-          entryOf(this.#forms, formLabel(site, at), () => new Set()).add(keyOfBytes(part));
+        if (fields && meeting !== 'sample') this.#met.push({ site, at, fields, isRemoved: meeting !== 'read', isOwn });
+        if (isStoredForm(part, at.layout) && (meeting !== 'sample' || tag === Tag.decimal)) {
+          this.#formsMet++;
+          for (const forms of meeting === 'overwritten' ? [this.#forms] : [this.#forms, this.#formsForNewValues])
+            entryOf(forms, formLabel(site, at), () => new Set()).add(keyOfBytes(part));
+        }
         this.#hasTypedValues ||= JSON_FORMS.has(tag);
-        if (isOwn && !JSON_FORMS.has(tag)) return;
+        if (!vouches && !JSON_FORMS.has(tag)) return;
         entryOf(this.#storedTags, site.collection + at.path, () => new Map()).set(tag, site);
         if (JSON_FORMS.has(tag)) entryOf(this.#storedTags, fieldLabel(site, at), () => new Map()).set(tag, site);
       });
@@ -216,6 +282,6 @@ const nameOf = ({ reader, key }: Site): string => `${reader.base.name}:${describ
 
 /** The value that was met may not have counted as read. The refusal rests on it, and so the cluster must confirm it. */
 function refuse(written: Site, met: Site, why: string): never {
-  met.reader.dependOn(met.key);
+  if (met.reader.base.ranges.has(met.key)) met.reader.dependOn(met.key);
   throw new MappingError(written.reader.base.name, describeKey(written.key), why, 'write');
 }

@@ -61,7 +61,8 @@ export function findLoss(met: readonly MetRecord[], written: readonly WrittenRec
 
 /**
  * The built records lack these fields of the originals. That is a loss unless the fields stay in their places, and each built record is
- * shown to be no copy: it is an edit of another record, or a note about an original that is still there, as a line in a log is.
+ * shown to be no copy: it is an edit of another record, or it has a field of its own and none of their values. A line in a log that has one
+ * cannot be told from a copy that has gained a field.
  */
 function lossWithoutShape(
   originals: readonly MetRecord[],
@@ -79,9 +80,7 @@ function lossWithoutShape(
     const changed = names.find((name) => places.hasLostValue(from, name));
     for (const name of sample.fields.keys()) {
       if (!from.fields.has(name)) continue;
-      if (
-        changed === undefined ? isAlike && !places.isOwnValue(from, name) : isAlike || places.hasLostValue(from, name)
-      )
+      if (changed !== undefined || !places.isOwnValue(from, name))
         telling.set(valueOf(from, name), { from, name: changed ?? names[0]! });
     }
   }

@@ -1,5 +1,6 @@
 import type { Key } from '../kernel/keys.js';
 import { Extracts, type Fetcher } from '../remote/extracts.js';
+import { Glimpses } from '../remote/glimpses.js';
 import type { Snapshot } from '../view/snapshot.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Denial } from '../wire/to-process.js';
@@ -19,6 +20,7 @@ export class Remotes {
   /** What a run that lacked something starts again with, once that has been fetched. */
   #suspended: { snapshot: Snapshot; extracts: Extracts } | undefined;
 
+  readonly #glimpses = new Glimpses();
   #timeDenials = 0;
 
   constructor(private readonly fetcher: Fetcher) {}
@@ -28,13 +30,24 @@ export class Remotes {
     this.hasFetched = false;
     const extracts = (snapshot: Snapshot) =>
       (this.#suspended ??= { snapshot, extracts: new Extracts(this.fetcher, snapshot.time, false) }).extracts;
-    return new Draft(this.#suspended?.snapshot ?? latest, id, run, otherForms, { extracts, suspects: this.#suspects });
+    return new Draft(this.#suspended?.snapshot ?? latest, id, run, otherForms, {
+      extracts,
+      suspects: this.#suspects,
+      glimpses: this.#glimpses,
+    });
   }
 
   /** Fetches what the run has lacked. */
-  fetchFor({ remoteWriters }: Draft, deadlineMs: number, onFailure: (failure: unknown) => void): Promise<unknown> {
+  async fetchFor({ remoteWriters }: Draft, deadlineMs: number): Promise<void> {
     const needs = remoteWriters.flatMap(({ need }) => need ?? []);
-    return this.#suspended!.extracts.fetch(needs, deadlineMs).then(() => (this.hasFetched = true), onFailure);
+    await this.#suspended!.extracts.fetch(needs, deadlineMs);
+    this.hasFetched = true;
+  }
+
+  /** Fetches the objects that the run's blind writes have not seen. */
+  async glimpseFor({ edits }: Draft, untilMs: number): Promise<void> {
+    await this.#glimpses.fetch(this.fetcher, edits.unseen, untilMs);
+    this.hasFetched = true;
   }
 
   /** Learns from a denial, and tells whether fetching afresh may cure it. */

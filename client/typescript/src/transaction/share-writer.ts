@@ -1,7 +1,6 @@
 import { InDoubtError } from '../errors.js';
-import { contains, type Key, type KeyRange, keyOfBytes, sameBytes, type Span } from '../kernel/keys.js';
-import { diff, get, put, remove, type Tree } from '../kernel/tree.js';
-import { Writer } from '../kernel/writer.js';
+import { contains, type Key, type KeyRange, sameBytes, type Span, withPrefix } from '../kernel/keys.js';
+import { count, diff, type Entry, get, put, remove, scan, type Tree } from '../kernel/tree.js';
 import { applyChange, type Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { type ShareCopy, ShareReader } from '../view/share-copy.js';
@@ -44,6 +43,15 @@ export class ShareWriter extends ShareReader {
   /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
   peek(key: Key): Uint8Array | undefined {
     return get(this.tree, key);
+  }
+
+  /** In a share that is not open, tells whether `peek` has yet to learn what the key holds. */
+  isUnfetched?(key: Key): boolean;
+
+  /** Returns the first object of a range that its copy has, without counting it as read. If only the cluster can tell, it returns nothing. */
+  sampleOf(range: KeyRange): Entry[] | undefined {
+    const found = scan(this.base.tree, range, 1);
+    return found.length > 0 || this.base.ranges.has(range) ? found : undefined;
   }
 
   /** Returns the keys that it has read, unless they are many, or it has read a range. */
@@ -122,8 +130,17 @@ export class ShareWriter extends ShareReader {
 
   /** Tells whether a later copy would answer some read differently. */
   isOutdatedBy(later: ShareCopy): boolean {
+    return !later.ranges.equals(this.base.ranges) || this.#hasReadWhatDiffersIn(later);
+  }
+
+  /** Tells whether a copy, which may have other ranges, has all that it has read, and unchanged. */
+  readsStandIn(other: ShareCopy): boolean {
+    const areOpen = other.ranges.isAll || this.toPart().reads.every((span) => other.ranges.has(span));
+    return areOpen && !this.#hasReadWhatDiffersIn(other);
+  }
+
+  #hasReadWhatDiffersIn(later: ShareCopy): boolean {
     const [before, after] = [this.base.tree, later.tree];
-    if (!later.ranges.equals(this.base.ranges)) return true;
     if (before === after) return false;
     // A new doubt outdates a read too, as what was read may by now have moved on, and be in another share.
     const hasDoubts = this.base.doubts.length + later.doubts.length > 0;
@@ -173,8 +190,10 @@ export class ShareWriter extends ShareReader {
       case 'unplace':
         return; // A list replays these when its order is read.
       case 'append': {
-        const ordinal = new Writer().i64(BigInt(this.#appendsByPreviewKey.size)).finish();
-        const key = write.key + PREVIEWED_APPEND + keyOfBytes(ordinal);
+        // The copy of a pending view has the previews of the transactions before this one.
+        const previews = withPrefix(write.key + PREVIEWED_APPEND);
+        const ordinals = [count(this.base.tree, previews), this.#appendsByPreviewKey.size];
+        const key = previews.from + ordinals.map((ordinal) => String(ordinal).padStart(10, '0')).join('');
         this.#appendsByPreviewKey.set(key, write);
         this.tree = put(this.tree, key, write.object);
         return;

@@ -1,6 +1,10 @@
 import type { Key } from '../kernel/keys.js';
+import { formatDecimal, parseDecimal } from './decimal-text.js';
 
 const NANOS_PER_SECOND = 1_000_000_000n;
+
+/** @internal Java's instants lie from the first of these seconds up to, and not including, the second. */
+export const INSTANT_SECONDS = { from: -31_557_014_167_219_200n, to: 31_556_889_864_403_200n } as const;
 
 /** A `java.util.UUID` as a value. As the key of a map or the element of a shared set, a UUID is just its text. */
 export class Uuid {
@@ -41,6 +45,8 @@ export class Instant {
     readonly nanos = 0,
   ) {
     checkNanos(nanos);
+    if (seconds < INSTANT_SECONDS.from || seconds >= INSTANT_SECONDS.to)
+      throw new RangeError(`No instant lies ${seconds} s from 1970.`);
   }
 
   static fromDate(date: Date): Instant {
@@ -87,12 +93,13 @@ export class Duration {
   }
 }
 
-/** A `BigDecimal`, as the text that Java gives it. */
+/** A `BigDecimal`, as the text that Java gives it: `0.00000025` becomes `2.5E-7`. */
 export class Decimal {
   readonly $hawser = 'Decimal';
+  readonly text: string;
 
-  constructor(readonly text: string) {
-    if (!/^-?\d+(\.\d+)?(E[+-]\d+)?$/.test(text)) throw new TypeError(`'${text}' is not a decimal.`);
+  constructor(text: string) {
+    this.text = formatDecimal(parseDecimal(text));
   }
 
   /** Lets a program compute with a field that was a number before it was widened. It throws if no number is the same. */
@@ -115,7 +122,9 @@ export class Decimal {
 export class Opaque {
   readonly $hawser = 'Opaque';
 
-  constructor(readonly bytes: Uint8Array) {}
+  constructor(readonly bytes: Uint8Array) {
+    if (bytes.length === 0) throw new RangeError('A stored value has at least one byte.');
+  }
 }
 
 /** Points to an entry of a map in any share. `SharedMap.ref` makes one, and `follow` reads its target. */

@@ -18,6 +18,14 @@ export interface ShareAside {
   readonly view: number;
 }
 
+/** What a whole frame has brought. */
+export interface Frame {
+  readonly view: number;
+  readonly commits: readonly [TransactionId, share: number][];
+  /** The shares that have changed by commits which it does not name. */
+  readonly catchUps: ReadonlyMap<number, [before: Tree, after: Tree]>;
+}
+
 function changesIn(input: Reader, ranges: KeyRanges) {
   const changes = input.all(readChange);
   return ranges.isAll ? changes : changes.filter(({ key }) => ranges.has(key));
@@ -41,9 +49,12 @@ export class Views {
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
   /** Hears that a copy of other ranges has taken the place of an earlier one. */
   onReplaced: (copy: ShareCopy) => void = () => {};
+  /** Hears of a frame while the latest snapshot is still without it. */
+  onFrame: (frame: Frame) => void = () => {};
 
   readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree; ranges: KeyRanges }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
+  readonly #stagedCatchUps = new Map<number, [before: Tree, after: Tree]>();
   readonly #received = new Map<number, ShareCopy>();
   /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
   readonly #unavailable = new Map<number, ShareAside>();
@@ -146,6 +157,7 @@ export class Views {
   dropStaged(): void {
     this.#staged.clear();
     this.#stagedCommits.length = 0;
+    this.#stagedCatchUps.clear();
     this.#stagedCatchUp = false;
   }
 
@@ -162,6 +174,7 @@ export class Views {
     const before = content === 'resumedCopy' ? this.downloads.treeOf(share, held.ranges) : held.tree;
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : before);
     this.#staged.set(share, { identity: held.identity, tree, ranges: held.ranges });
+    if (content !== 'entries') this.#stagedCatchUps.set(share, [this.#received.get(share)?.tree, tree]);
   }
 
   /** Keeps what is staged of a share, and returns its name, or nothing if the frames are no longer followed for it. */
@@ -186,6 +199,7 @@ export class Views {
     this.receivedTime = view;
     if (probeSentAt?.isAfter(this.#freshAt)) this.#freshAt = probeSentAt;
     this.#findPartialCommits();
+    this.onFrame({ view, commits: this.#stagedCommits, catchUps: this.#stagedCatchUps });
     this.dropStaged();
     this.#showThoseThatAreBack();
     if (!this.isHeldBack && !this.#wouldLoseAllShares) this.#publish();

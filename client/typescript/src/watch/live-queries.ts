@@ -85,6 +85,7 @@ export class LiveQueries {
   /** Returns what undoes it. */
   #index(query: Query, reads: ShareWriter): () => void {
     const [share, keys] = [reads.base.name, reads.fewKeysRead()];
+    if (keys?.length === 0) return () => {};
     const readers: Readers = this.#byShare.get(share) ?? { ofKeys: new Map(), others: new Map() };
     this.#byShare.set(share, readers);
     if (!keys) readers.others.set(query, reads);

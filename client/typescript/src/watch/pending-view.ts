@@ -2,85 +2,118 @@ import { withOrderAfter } from '../collections/list.js';
 import { countIn, matches } from '../kernel/fields.js';
 import { type Key, type KeyRange, rangeOf, withPrefix } from '../kernel/keys.js';
 import { diff, get, put } from '../kernel/tree.js';
+import { MAX_I64, MIN_I64 } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
 import type { Outcome } from '../outcomes.js';
-import { Draft, type Transaction } from '../transaction/draft.js';
+import type { CallObserver } from '../transaction/calls.js';
+import type { Draft } from '../transaction/draft.js';
 import { ShareWriter } from '../transaction/share-writer.js';
+import { TUNING } from '../tuning.js';
 import { PENDING_MARK, ShareCopy } from '../view/share-copy.js';
 import type { Snapshot } from '../view/snapshot.js';
+import type { Frame, Views } from '../view/views.js';
 import type { Guard } from '../wire/attempt.js';
 
-/** One run of a body, and the confirmed snapshot under it, which cannot hold the transaction's commit. */
+/** The latest run of an optimistic call. */
 interface Run {
   readonly draft: Draft;
-  readonly confirmed: Snapshot;
-}
-
-interface Call {
-  /** Its latest real run, and one that was made on top of the calls before it. */
-  runs: Run[];
-  committedAt: number;
+  /** Snapshots of this time and later hold its commit. */
+  arrivedBy: number;
+  /** Whether its attempt has been answered, or a frame has named its id. */
+  isDecided: boolean;
+  /** Set once a catch-up, which names no ids, may have brought its commit. */
+  catchUp?: {
+    readonly time: number;
+    /** The last snapshot that surely lacks the commit, for as long as the view can rest on that. */
+    before: Snapshot | undefined;
+    hasChangedItsKeys: boolean;
+  };
 }
 
 /**
- * The confirmed snapshot with the writes of optimistic transactions on top. Each shows whole or not at all, and only while its reads and
- * guards hold there. So the view is always one that those transactions could have left behind.
+ * A confirmed snapshot with the writes of optimistic transactions on top. Each shows whole or not at all, only while its reads and guards
+ * hold there, and only until the snapshot has its commit. So the view is always one that those transactions could have left behind.
+ *
+ * A commit can come ahead of its outcome, and is then known by its id. After a catch-up only the outcome tells whether it has come, so
+ * the view stays on the snapshot from before until then.
  */
 export class PendingView {
-  readonly #calls = new Set<Call>();
+  /** In the order in which they ran, which is that of their attempts. */
+  readonly #runs = new Set<Run>();
   #built: { copies: Snapshot['copies']; on: Snapshot['copies'] } | undefined;
 
   constructor(
-    private readonly confirmed: () => Snapshot,
+    private readonly views: Views,
     private readonly onChange: () => void,
-  ) {}
-
-  get latest(): Snapshot {
-    const confirmed = this.confirmed();
-    for (const call of this.#calls) if (call.committedAt <= confirmed.time) this.#end(call);
-    if (this.#calls.size === 0) return confirmed;
-    if (this.#built?.on !== confirmed.copies) {
-      const copies = new Map(confirmed.copies);
-      for (const { runs } of this.#calls) runs.some((run) => tryToShow(run, confirmed, copies));
-      this.#built = { copies, on: confirmed.copies };
-    }
-    return confirmed.withCopies(this.#built.copies);
+  ) {
+    views.onFrame = (frame) => this.#onFrame(frame);
   }
 
-  /** Shows a body's writes while the function commits them. */
-  show<T>(
-    body: (tx: Transaction) => T,
-    commit: (body: (tx: Transaction) => T) => Promise<Outcome<T>>,
-  ): Promise<Outcome<T>> {
-    const call: Call = { runs: [], committedAt: Infinity };
-    const outcome = commit((tx) => {
-      const run = { draft: tx as Draft, confirmed: this.confirmed() };
-      // A draft is whole only once its body has returned.
-      queueMicrotask(() => this.#onRun(call, run, body));
-      return body(tx);
+  get latest(): Snapshot {
+    const base = this.#base();
+    for (const run of this.#runs) if (run.arrivedBy <= base.time) this.#remove(run);
+    if (this.#runs.size === 0) return base;
+    if (this.#built?.on !== base.copies) {
+      const copies = new Map(base.copies);
+      for (const run of this.#runs) if (!mayBeIn(run, base)) tryToShow(run.draft, copies);
+      this.#built = { copies, on: base.copies };
+    }
+    return base.withCopies(this.#built.copies);
+  }
+
+  /** Shows the writes of the call that the function makes. */
+  show<T>(commit: (observer: CallObserver) => Promise<Outcome<T>>): Promise<Outcome<T>> {
+    let run: Run | undefined;
+    const forget = () => run && this.#remove(run);
+    const outcome = commit({
+      onRun: (draft) => {
+        forget();
+        this.#runs.add((run = { draft, arrivedBy: Infinity, isDecided: false }));
+        this.#changed();
+      },
+      onAnswer: (answer) => run && this.#decide(run, answer.kind === 'committed' ? answer.time : Infinity),
     });
-    this.#calls.add(call);
-    outcome.then(
-      (ended) => (ended.status === 'committed' && !ended.visible ? (call.committedAt = ended.time) : this.#end(call)),
-      () => this.#end(call),
-    );
+    outcome.then(() => run?.arrivedBy === Infinity && forget(), forget);
     return outcome;
   }
 
-  #onRun(call: Call, run: Run, body: (tx: Transaction) => unknown): void {
-    if (run.draft.misuse) return;
-    const underneath = call.runs.length === 0 && this.#calls.size > 1 ? this.latest : undefined;
-    call.runs[0] = run;
-    if (underneath) {
-      const draft = new Draft(underneath, run.draft.id, run.draft.run);
-      draft.execute(body);
-      call.runs[1] = { ...run, draft };
+  #onFrame({ view, commits, catchUps }: Frame): void {
+    if (this.#runs.size === 0) return;
+    const ids = new Set(commits.map(([id]) => id));
+    for (const run of this.#runs) {
+      if (ids.has(run.draft.id)) this.#decide(run, view);
+      for (const { share, writes } of run.isDecided || catchUps.size === 0 ? [] : run.draft.parts()) {
+        const trees = catchUps.get(share);
+        if (!trees || writes.length === 0) continue;
+        run.catchUp ??= { time: view, before: this.views.latest, hasChangedItsKeys: false };
+        run.catchUp.hasChangedItsKeys ||= writes.some((write) => !diff(...trees, keysOf(write)).next().done);
+      }
     }
+  }
+
+  #decide(run: Run, arrivedBy: number): void {
+    run.isDecided = true;
+    run.arrivedBy = Math.min(run.arrivedBy, arrivedBy);
+    if (!run.catchUp) return;
+    delete run.catchUp;
     this.#changed();
   }
 
-  #end(call: Call): void {
-    this.#calls.delete(call);
+  /** An earlier snapshot serves only while it is fresh, and has the shares and ranges that the page reads now. */
+  #base(): Snapshot {
+    const { latest } = this.views;
+    let base = latest;
+    for (const { catchUp } of this.#runs) {
+      if (!catchUp?.before) continue;
+      const isStale = latest.time - catchUp.time > 1000 * TUNING.staleViewMs;
+      if (isStale || !haveSameKeysOpen(catchUp.before, latest)) catchUp.before = undefined;
+      else if (catchUp.before.time < base.time) base = catchUp.before;
+    }
+    return base;
+  }
+
+  #remove(run: Run): void {
+    this.#runs.delete(run);
     this.#changed();
   }
 
@@ -90,21 +123,25 @@ export class PendingView {
   }
 }
 
-function tryToShow({ draft, confirmed }: Run, now: Snapshot, copies: Map<string, ShareCopy>): boolean {
-  if (draft.remoteWriters.length > 0 || draft.parts().every(({ writes }) => writes.length === 0)) return false;
+const mayBeIn = ({ catchUp }: Run, { time }: Snapshot): boolean =>
+  catchUp !== undefined && catchUp.hasChangedItsKeys && catchUp.time <= time;
+
+const haveSameKeysOpen = (a: Snapshot, b: Snapshot): boolean =>
+  a.copies.size === b.copies.size &&
+  [...a.copies].every(([name, { identity, ranges }]) => {
+    const other = b.copies.get(name);
+    return other?.identity === identity && other.ranges === ranges;
+  });
+
+function tryToShow(draft: Draft, copies: Map<string, ShareCopy>): void {
+  if (draft.remoteWriters.length > 0 || draft.parts().every(({ writes }) => writes.length === 0)) return;
   const edited = draft.shareWriters.map((writer) => {
     const { name, id } = writer.base;
     const [copy, { guards, writes }] = [copies.get(name), writer.toPart()];
-    // A blind write whose key has changed may be in the snapshot already, as an entry can come ahead of its outcome.
-    const mayHaveArrived = (write: Write) =>
-      !writer.hasRead(write.key) &&
-      !diff(confirmed.copies.get(name)?.tree, now.copies.get(name)?.tree, keysOf(write)).next().done;
-    const fits = copy?.id === id && !writer.isOutdatedBy(copy) && guards.every((guard) => holds(guard, copy));
-    return fits && !writes.some(mayHaveArrived) ? withWrites(copy, writes) : undefined;
+    const fits = copy?.id === id && writer.readsStandIn(copy) && guards.every((guard) => holds(guard, copy));
+    return fits ? withWrites(copy, writes) : undefined;
   });
-  if (edited.includes(undefined)) return false;
-  for (const copy of edited) copies.set(copy!.name, copy!);
-  return true;
+  if (!edited.includes(undefined)) for (const copy of edited) copies.set(copy!.name, copy!);
 }
 
 const changesAnOrder = ({ kind }: Write): boolean => kind === 'place' || kind === 'unplace';
@@ -125,6 +162,8 @@ function withWrites(copy: ShareCopy, all: readonly Write[]): ShareCopy | undefin
   const writer = new ShareWriter(copy);
   for (const write of writes) {
     if (write.kind === 'compute' && typeof write.atLeader(writer.peek(write.key)) === 'string') return undefined;
+    const count = write.kind === 'add' ? countIn(writer.peek(write.key)) + write.delta : 0n;
+    if (count < MIN_I64 || count > MAX_I64) return undefined;
     writer.write(write);
   }
   const lists = new Set<Key>(writes.filter(changesAnOrder).map(({ key }) => key));

@@ -113,7 +113,11 @@ export class ScriptedGateway {
   }
 
   entry(share: number, time: number, ...changes: Change[]): Promise<void> {
-    const entry = writeId(new Writer().varint(time), SOME_ID).bytes(backToBack(changes));
+    return this.entryOf(SOME_ID, share, time, ...changes);
+  }
+
+  entryOf(id: TransactionId, share: number, time: number, ...changes: Change[]): Promise<void> {
+    const entry = writeId(new Writer().varint(time), id).bytes(backToBack(changes));
     return this.#say(new Writer().byte(6).varint(share).byte(0).bytes(entry.finish()));
   }
 
