@@ -233,6 +233,8 @@ export function readSent(input: Reader) {
       return { kind: 'receipt', bytes: input.varint() } as const;
     case 43:
       return { kind: 'mayFallSilent', micros: input.varint() } as const;
+    case 92:
+      return { kind: 'narrow', share: input.string(), ranges: input.list(() => [input.key(), input.key()]) } as const;
     case 35:
       return { kind: 'overloaded' } as const;
     default:
