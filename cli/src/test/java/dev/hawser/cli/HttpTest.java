@@ -4,9 +4,15 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
+import dev.hawser.net.channel.Addresses;
 import dev.hawser.testkit.TestCluster;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -80,6 +86,43 @@ class HttpTest {
                     .startsWith("HTTP/1.1 200");
             assertThat(send(cluster, list)).endsWith("{\"shares\":[]}\n");
             assertThat(send(cluster, create + list)).startsWith("HTTP/1.1 201").endsWith("{\"shares\":[\"yard\"]}\n");
+        }
+    }
+
+    @Test
+    void aDeleteThatHasGivenUpSparesAShareThatHasBeenCreatedSince() throws IOException {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1));
+                var deleter = new Socket()) {
+            String create =
+                    "POST /v1/shares HTTP/1.1\r\nContent-Length: 16\r\nConnection: close\r\n\r\n{\"share\":\"yard\"}";
+            assertThat(send(cluster, create)).startsWith("HTTP/1.1 201");
+            deleter.connect(Addresses.resolve(cluster.addresses()));
+            deleter.getOutputStream().write("HWC1".getBytes(StandardCharsets.UTF_8));
+            exchange(deleter, new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()));
+            var delete = new ToGateway.Delete(1, 1, "");
+            var ticket = (ToProcess.Ticket) exchange(deleter, delete);
+
+            assertThat(send(cluster, create)).startsWith("HTTP/1.1 200");
+            exchange(deleter, new ToGateway.Confirm(ticket.ticket(), delete));
+
+            assertThat(cluster.connect().list("")).containsExactly("yard");
+        }
+    }
+
+    private static ToProcess exchange(Socket socket, ToGateway message) throws IOException {
+        var out = new DataOutputStream(socket.getOutputStream());
+        out.writeInt(message.encode().length);
+        out.write(message.encode());
+        var in = new DataInputStream(socket.getInputStream());
+        while (true) {
+            for (var packet = new ByteReader(in.readNBytes(in.readInt())); packet.hasMore(); ) {
+                ToProcess reply = ToProcess.read(packet);
+                if (reply instanceof ToProcess.Welcome
+                        || reply instanceof ToProcess.Ticket
+                        || reply instanceof ToProcess.Done) {
+                    return reply;
+                }
+            }
         }
     }
 

@@ -193,7 +193,7 @@ public final class IndexCommand {
         }
     }
 
-    @Command(name = "drop", header = "Remove an index. A unique one stops refusing within a second.")
+    @Command(name = "drop", header = "Remove an index.")
     static final class Drop extends PrintingCommand {
         @Mixin
         private final ConnectOptions cluster = new ConnectOptions();

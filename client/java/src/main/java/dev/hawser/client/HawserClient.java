@@ -280,6 +280,11 @@ public final class HawserClient implements Hawser {
         return offLoop(engine.questions.lookUp(index, value));
     }
 
+    /** Completes once no deletion whose caller has given up can strike the share. Whoever promises that a share exists must wait for that. */
+    public CompletableFuture<?> keepAsync(String share) {
+        return offLoop(engine.questions.keep(share));
+    }
+
     /** Completes once an index has been built. If it is unique, and some entries had one value before it was enforced, it gives those. */
     public CompletableFuture<List<Match>> duplicatesAsync(String index) {
         return offLoop(engine.questions.lookUp(index, new byte[0]));

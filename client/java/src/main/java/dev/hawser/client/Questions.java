@@ -106,6 +106,11 @@ final class Questions {
                 });
     }
 
+    CompletableFuture<ToProcess.Done> keep(String name) {
+        return ifSendable(
+                List.of(name), () -> ask(number -> new ToGateway.Keep(number, List.of(name)), ToProcess.Done.class));
+    }
+
     /** Fails here for names that would be changed on the wire, or for which a gateway would end every session that repeats them. */
     private static <T> CompletableFuture<T> ifSendable(List<String> names, Supplier<CompletableFuture<T>> question) {
         long bytes = 0;

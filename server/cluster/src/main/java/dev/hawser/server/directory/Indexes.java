@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public record Indexes(long orderedAt, List<IndexEntry> all) {
     public static final Indexes NONE = new Indexes(0, List.of());
 
+    /** From this version of the cluster on, each group logs each order at once, with the unique indexes that it has built so far. */
+    public static final int FIRST_VERSION_LOGGING_EVERY_ORDER = 9;
+
     /** Each costs every commit on its shares some time. */
     private static final int MAX_COUNT = 32;
 
@@ -39,9 +42,11 @@ public record Indexes(long orderedAt, List<IndexEntry> all) {
                 orderedAt, all.stream().filter(index -> index.home() == group).toList());
     }
 
-    /** Returns the later of the two. */
+    /** Returns the later of the two. Under one order, a group only comes to enforce more. */
     public Indexes orLater(Indexes other) {
-        return other.orderedAt > orderedAt ? other : this;
+        return other.orderedAt > orderedAt || (other.orderedAt == orderedAt && other.all.containsAll(all))
+                ? other
+                : this;
     }
 
     /** Adds an index, unless that very one is there. */

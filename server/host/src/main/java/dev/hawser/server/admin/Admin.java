@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
@@ -20,9 +21,11 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.Rooms;
 import dev.hawser.server.safety.Findings;
+import dev.hawser.server.store.GroupReport;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
@@ -63,13 +66,19 @@ public final class Admin {
         }
         if (command.equals("create-index")) {
             IndexDefinition index = Json.read(arguments, IndexDefinition.class);
-            return () -> submit(
-                    new Command.CreateIndex(index, control.client().clusterTime()), "the index is being built", call);
+            return () -> submitEverywhere(
+                    new Command.CreateIndex(index, control.client().clusterTime()),
+                    "the index is being built",
+                    Admin::hasLoggedIndexes,
+                    call);
         }
         if (command.equals("drop-index")) {
             String name = Json.read(arguments, IndexDefinition.class).name();
-            return () -> submit(
-                    new Command.DropIndex(name, control.client().clusterTime()), "the index has been dropped", call);
+            return () -> submitEverywhere(
+                    new Command.DropIndex(name, control.client().clusterTime()),
+                    "the index has been dropped",
+                    Admin::hasLoggedIndexes,
+                    call);
         }
         Order order = Json.read(arguments, Order.class);
         return () -> dispatch(command, order, call);
@@ -78,46 +87,30 @@ public final class Admin {
     /** A revocation outlasts its token by a day, as each server judges an expiry by its own clock. */
     private void revoke(Revocation revocation, Call call) {
         long now = TimeUnit.MICROSECONDS.toSeconds(control.loop().wallMicros());
-        submit(
+        // A gateway checks tokens only while it has the directory of the leaders that it hears, so a leader need do
+        // nothing.
+        submitEverywhere(
                 new Command.Revoke(revocation, now - TimeUnit.DAYS.toSeconds(1)),
                 "revoked",
-                new Call(call.confirmation, call.answer.after(done -> answerIfItHoldsEverywhere(done, call.answer))));
+                (directory, group) -> true,
+                call);
     }
 
-    /** A gateway serves only while it reaches a leader, and has that one's directory. So it takes both out of reach to miss a revocation. */
-    private void answerIfItHoldsEverywhere(Object done, Answer<Object> answer) {
-        gatherStatus(answer.after(status -> {
-            List<Integer> gateways = status.servers().stream()
-                    .filter(server -> !server.up() && server.roles().contains("gateway"))
-                    .map(ClusterStatus.ServerStatus::id)
-                    .toList();
-            List<Integer> groups = status.groups().stream()
-                    .filter(group -> group.group() != Directory.GROUP && group.leader() == 0)
-                    .map(ClusterStatus.GroupStatus::group)
-                    .toList();
-            if (gateways.isEmpty() || groups.isEmpty()) {
-                answer.accept(done);
-            } else {
-                answer.fail(new Problem(
-                        Problem.Code.UNAVAILABLE,
-                        ("the revocation is recorded, but gateways %s and groups %s are out of reach. If they run and reach each other,"
-                                        + " they serve its tokens until they are back; stop those gateways")
-                                .formatted(gateways, groups)));
-            }
-        }));
+    private static boolean hasLoggedIndexes(Directory directory, GroupReport group) {
+        return directory.releases().version() < Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER
+                || group.indexesOrderedAt() >= directory.indexes().orderedAt();
     }
 
-    private void gatherStatus(Answer<ClusterStatus> answer) {
-        Directory directory = Objects.requireNonNull(control.copy().latest());
-        survey.gather(
-                directory.layout(),
-                answer.after(replies -> answer.accept(new StatusDigest(
-                                directory,
-                                replies,
-                                control.slowLeaders()::isSlow,
-                                control.paths().cuts(),
-                                new Rooms(directory.layout(), control.paths()))
-                        .status())));
+    private void submitEverywhere(
+            Command command, String result, BiPredicate<Directory, GroupReport> obeys, Call call) {
+        control.client()
+                .order(
+                        Orders.OPERATOR,
+                        command,
+                        call.confirmation,
+                        call.answer.after(directory -> new Reach(
+                                        control, survey, directory.version(), group -> obeys.test(directory, group))
+                                .await(new Order.Done(result, directory.version()), call.answer)));
     }
 
     private void dispatch(String command, Order order, Call call) {
@@ -128,7 +121,16 @@ public final class Admin {
         }
         int server = order.server();
         switch (command) {
-            case "status" -> gatherStatus(answer.after(answer::accept));
+            case "status" ->
+                survey.gather(
+                        directory.layout(),
+                        answer.after(replies -> answer.accept(new StatusDigest(
+                                        directory,
+                                        replies,
+                                        control.slowLeaders()::isSlow,
+                                        control.paths().cuts(),
+                                        new Rooms(directory.layout(), control.paths()))
+                                .status())));
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(

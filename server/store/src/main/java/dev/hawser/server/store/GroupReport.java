@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * What one replica can tell an operator of its group.
  *
+ * @param indexesOrderedAt names the last order about indexes that its log has
  * @param hasPrepared whether any attempt is undecided, however young
  * @param commits the commits that this server has applied since it started
  * @param denials the noes that this server has applied since it started
@@ -20,6 +21,7 @@ public record GroupReport(
         long last,
         long closed,
         ReadOnly readOnly,
+        long indexesOrderedAt,
         boolean hasPrepared,
         int shares,
         long objects,

@@ -159,7 +159,7 @@ public final class StoreGroup {
     public void keepIndexesOf(Directory directory) {
         indexer.keep(directory);
         if (leader != null) {
-            leader.enforce(directory.indexes());
+            leader.enforce(directory.indexes(), directory.releases().version());
         }
     }
 
@@ -207,6 +207,7 @@ public final class StoreGroup {
                 state.last(),
                 state.closed().lowest(),
                 state.readOnly(),
+                state.uniqueIndexes().orderedAt(),
                 !state.undecided().all().isEmpty(),
                 state.shareCount(),
                 state.objectCount(),

@@ -47,7 +47,8 @@ record Routes(HawserClient hawser, Channel channel) {
     /** Looks first, as creating a share that exists would download it. */
     private CompletableFuture<Answer> create(String name) {
         ObjectNode body = Answer.object().put("share", name);
-        return hawser.remoteAsync(name)
+        return hawser.keepAsync(name)
+                .thenCompose(kept -> hawser.remoteAsync(name))
                 .thenApply(share -> Answer.ok(body))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
                         ? hawser.createAsync(List.of(name)).thenApply(shares -> {

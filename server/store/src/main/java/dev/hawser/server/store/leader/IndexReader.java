@@ -33,6 +33,8 @@ final class IndexReader {
     private static final Problem TOO_MANY = new Problem(
             Problem.Code.INVALID,
             "over 25,000 objects, or 8 MiB, have that value; index a field that tells them apart, or scan the shares");
+    private static final Problem CHANGED = new Problem(
+            Problem.Code.UNAVAILABLE, "an index has just been created or dropped, and not all servers have heard");
     private static final Problem BUILDING =
             new Problem(Problem.Code.UNAVAILABLE, "the index is being built, which waits while the cluster is full");
 
@@ -41,6 +43,7 @@ final class IndexReader {
     private final Batcher batcher;
     private final WaitingReads waiting;
     private final IntSupplier storeSet;
+    private Indexes ordered = Indexes.NONE;
 
     IndexReader(GroupContext context, GroupState state, Batcher batcher, WaitingReads waiting, IntSupplier storeSet) {
         this.context = context;
@@ -50,17 +53,22 @@ final class IndexReader {
         this.storeSet = storeSet;
     }
 
-    /** Writers wait for an index that is enforced, so one is logged only once it has been built. */
-    void enforce(Indexes ordered) {
+    /**
+     * Logs each order, so that no later leader answers from an index that it has dropped. Writers wait for an index that is enforced, so one
+     * is added only once it has been built.
+     */
+    void enforce(Indexes ordered, int clusterVersion) {
+        this.ordered = ordered;
         Indexes logged = state.uniqueIndexes();
-        if (ordered.orderedAt() <= logged.orderedAt() || batcher.isFull()) {
-            return;
-        }
         Indexes wanted = ordered.enforcedBy(context.group());
-        if (!wanted.all().equals(logged.all())
-                && wanted.all().stream()
-                        .allMatch(entry -> logged.all().contains(entry) || whole(entry.serial()) != null)) {
-            batcher.log(new Command.EnforceIndexes(wanted), Batcher.Haste.NEXT, Batcher.Callback.NONE);
+        var ready = new Indexes(
+                ordered.orderedAt(),
+                wanted.all().stream()
+                        .filter(entry -> logged.all().contains(entry) || whole(entry.serial()) != null)
+                        .toList());
+        boolean mayBeLogged = ready.equals(wanted) || clusterVersion >= Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER;
+        if (mayBeLogged && !logged.orLater(ready).equals(logged) && !batcher.isFull()) {
+            batcher.log(new Command.EnforceIndexes(ready), Batcher.Haste.NEXT, Batcher.Callback.NONE);
         }
     }
 
@@ -109,6 +117,10 @@ final class IndexReader {
         /** Answers now or later, or returns why it cannot. */
         @Nullable
         Problem run() {
+            if (ordered.orderedAt() < state.uniqueIndexes().orderedAt()
+                    || !ordered.all().contains(index.entry())) {
+                return CHANGED;
+            }
             for (int id : ask.shares()) {
                 ShareEntry share = index.followed(id, state.moves().placeOf(id).move());
                 if (share == null || state.deleted().contains(id)) {
