@@ -12,6 +12,7 @@ import dev.hawser.server.store.safety.GroupState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Leases {
     private final SilencePolls polls;
     private final LeaseRemovals removals;
     private final Map<Integer, Map<LeaseNote, Held>> byShare = new TreeMap<>();
+    private final Set<LeaseHolders.Holder> found = new HashSet<>();
     private final Set<Integer> toRead = new TreeSet<>();
 
     /** The shares in which a lease has lately been closed. Its acquire may still have been under way. */
@@ -82,8 +84,10 @@ final class Leases {
         holders.hear(word, context.clock().running());
         lookAt(word.share());
         if (word.ends()) {
-            toRead.add(word.share());
             closedAtTickByShare.put(word.share(), ticks);
+            if (!found.contains(new LeaseHolders.Holder(word.share(), word.token()))) {
+                toRead.add(word.share());
+            }
         }
     }
 
@@ -139,10 +143,14 @@ final class Leases {
                         ? held
                         : new Held(new LeaseHolders.Holder(share, note.token()), removals.of(share, note));
                 holders.learn(new HolderSilence(held.holder, heardAt, 0, false));
+                found.add(held.holder);
                 now.put(note, held);
             }
         }
-        before.values().forEach(gone -> gone.removal.stop());
+        for (Held gone : before.values()) {
+            gone.removal.stop();
+            found.remove(gone.holder);
+        }
         byShare.compute(share, (same, old) -> now.isEmpty() ? null : now);
     }
 
