@@ -7,6 +7,7 @@ import logo from './logo.svg';
 import type { Area } from './port/model';
 import type { Port } from './port/port';
 
+const LIVE_MS = 2000;
 const STATE_NAMES = { connected: 'Live', degraded: 'Degraded', disconnected: 'Cut off', closed: 'Closed' };
 const TROUBLES = {
   connected: '',
@@ -36,15 +37,23 @@ export function Header({
         Hawser <span>Planner console</span>
       </h1>
       <Finder port={port} />
-      <div className="connection" role="status">
-        <i /> <b>{STATE_NAMES[state]}</b> snapshot age <Age hawser={port.hawser} />
-      </div>
+      <Connection hawser={port.hawser} state={state} />
       <button onClick={toggle}>{isPlugged ? 'Pull the cable' : 'Plug back in'}</button>
       <Colleagues port={port} lookingAt={lookingAt} />
       <div className="planner">
         <i>{port.planner.charAt(0)}</i> {port.planner}
       </div>
     </header>
+  );
+}
+
+/** A new session is connected before its first frame has come. */
+export function Connection({ hawser, state }: { hawser: Hawser; state: ConnectionState }) {
+  const isBehind = useSnapshotAge(hawser) > LIVE_MS && state === 'connected';
+  return (
+    <div className="connection" role="status">
+      <i /> <b>{isBehind ? 'Catching up' : STATE_NAMES[state]}</b> snapshot age <Age hawser={hawser} />
+    </div>
   );
 }
 

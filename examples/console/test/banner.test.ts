@@ -2,7 +2,7 @@ import type { ConnectionState, Hawser } from '@hawser/client';
 import { createElement } from 'react';
 import { renderToStaticMarkup } from 'react-dom/server';
 import { expect, test } from 'vitest';
-import { CutOffBanner } from '../src/Header';
+import { Connection, CutOffBanner } from '../src/Header';
 
 function bannerWithoutTheRail(state: ConnectionState): string {
   const hawser = { snapshot: () => ({ unavailableShares: ['port/rail'], ageMs: 3600 }) } as unknown as Hawser;
@@ -17,4 +17,13 @@ test.each<ConnectionState>(['connected', 'degraded', 'disconnected', 'closed'])(
 test.each<ConnectionState>(['disconnected', 'closed'])('a page that is %s calls nothing live', (state) => {
   expect(bannerWithoutTheRail(state)).not.toContain('live');
   expect(bannerWithoutTheRail(state)).not.toContain('This is the port');
+});
+
+test.each([
+  [200, 'Live'],
+  [24_000, 'Catching up'],
+])('a connected page whose snapshot is %i ms old says %s', (ageMs, word) => {
+  const hawser = { snapshot: () => ({ ageMs }) } as unknown as Hawser;
+
+  expect(renderToStaticMarkup(createElement(Connection, { hawser, state: 'connected' }))).toContain(word);
 });

@@ -1,5 +1,5 @@
 import { fileURLToPath } from 'node:url';
-import type { Browser } from 'playwright-core';
+import type { Browser, Page } from 'playwright-core';
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from 'vitest';
 import { doubtOn, endDoubt } from '../../../client/typescript/test/support/scripted-gateway.js';
 import { launchBrowser } from '../../../verify/web/testing/browser.js';
@@ -50,6 +50,7 @@ test('a container is found by its number, however that is typed', async () => {
   const [place, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
   for (const [typed, answer] of [
     [number.toLowerCase().replace(' ', ''), new RegExp(`^${number} was just seen at Customs.* ${place.slice(-3)}$`)],
+    [number.slice(-3), new RegExp(`${number} is at Customs[^;]* ${place.slice(-3)}`)],
     ['<b>', /^<B> is not in the port$/],
   ] as const) {
     await ada.page.getByRole('searchbox').fill(typed);
@@ -68,6 +69,7 @@ test('a move between shares is pending, then confirmed, and seen on the other pa
   await expect.poll(() => ada.lastMove()).toContain(`${number} Pending`);
   expect(await ada.page.locator('.box.pending').getAttribute('data-number')).toBe(number);
   expect((await bo.boxesIn(CUSTOMS)).get(from)).toBe(number);
+  expect(await ada.page.locator('.caption').innerText()).toContain('cannot be moved');
   ada.link.heal();
 
   await expect.poll(() => ada.lastMove()).toContain(`${number} Confirmed`);
@@ -116,6 +118,7 @@ test('cut off, a page shows its age and refuses moves, and then catches up', asy
   await ada.move(mine![0], here!);
   await expect.poll(() => ada.lastMove()).toMatch(/Refused.*cut off/);
   expect((await ada.boxesIn(RAIL)).has(there!)).toBe(false);
+  expect(await ada.page.locator('.servers [data-health=ready]').count()).toBe(0);
 
   ada.link.heal();
   await banner.waitFor({ state: 'detached' });
@@ -133,6 +136,16 @@ test('a page shows where the others look, until they leave', async () => {
 
   await expect.poll(others).not.toContain('Cy');
   expect(await others()).not.toContain('Ada');
+});
+
+// journal/bugs/the-example-pages-mislead.md
+test('a page that could not open the port tries again', async () => {
+  const failOnce = (page: Page) => page.route('**/config.json', (route) => route.abort(), { times: 1 });
+
+  const cy = await Planner.sitDown(browser, address, 'Cy', 1, failOnce);
+  onTestFinished(() => cy.leave());
+
+  expect((await cy.boxesIn(CUSTOMS)).size).toBeGreaterThan(0);
 });
 
 test('the button cuts a page off too', async () => {

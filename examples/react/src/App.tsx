@@ -27,11 +27,21 @@ function Trucks({ share }: { share: Share }) {
   const [plate, setPlate] = useState('');
   const [problem, setProblem] = useState('');
 
+  async function attempt(body: (tx: Transaction) => void): Promise<string> {
+    const outcome = await hawser.tryTransact(body);
+    if (outcome.status === 'committed') return '';
+    if (outcome.status !== 'unknown') return `Nothing was saved (${outcome.reason}).`;
+
+    setProblem('The answer was lost. Finding out what happened…');
+    let { status } = await hawser.resolve(outcome.id);
+    while (status === 'unknown' && hawser.state !== 'closed') ({ status } = await hawser.resolve(outcome.id));
+    if (status === 'committed') return '';
+    return status === 'nothingWritten' ? 'Nothing was saved.' : 'Only the list can tell what happened.';
+  }
   const run = (body: (tx: Transaction) => void) =>
-    hawser.transact(body).then(
-      () => setProblem(''),
-      (error: Error) => setProblem(error.message),
-    );
+    attempt(body).then(setProblem, (error: Error) => setProblem(error.message));
+  // By the second click of a double click, the next truck may be under the pointer.
+  const letIn = (id: string, clicks: number) => clicks < 2 && run((tx) => trucks.remove(tx, id));
 
   return (
     <main>
@@ -44,7 +54,7 @@ function Trucks({ share }: { share: Share }) {
       <ul>
         {waiting?.map(([id, truck]) => (
           <li key={id}>
-            {truck.plate} <button onClick={() => run((tx) => trucks.remove(tx, id))}>Let in</button>
+            {truck.plate} <button onClick={({ detail }) => letIn(id, detail)}>Let in</button>
           </li>
         ))}
       </ul>

@@ -23,7 +23,7 @@ beforeAll(async () => {
 
 afterAll(() => Promise.all([browser?.close(), server?.close(), cluster.stop()]));
 
-async function visit(prepare?: (page: Page) => Promise<unknown>): Promise<Page> {
+async function visit(prepare?: (page: Page) => Promise<unknown>, query = `?addresses=${addresses}`): Promise<Page> {
   const page = await browser.newPage();
   await prepare?.(page);
   const errors: Error[] = [];
@@ -32,7 +32,7 @@ async function visit(prepare?: (page: Page) => Promise<unknown>): Promise<Page> 
     await page.close();
     expect(errors).toEqual([]);
   });
-  await page.goto(`${server.resolvedUrls!.local[0]}?addresses=${addresses}`);
+  await page.goto(`${server.resolvedUrls!.local[0]}${query}`);
   await page.getByText('(connected)').waitFor({ timeout: 60_000 });
   return page;
 }
@@ -60,6 +60,47 @@ test('what one page does, another shows', async () => {
 
   await bo.getByText('Let in').click();
   await expect.poll(() => ada.locator('li').count()).toBe(0);
+});
+
+// journal/bugs/the-example-pages-mislead.md
+test('a double click lets in one truck', async () => {
+  const page = await visit();
+  for (const plate of ['A 1', 'B 2', 'C 3']) {
+    await page.getByLabel('Plate').fill(plate);
+    await page.getByText('Arrive').click();
+  }
+  const letInFirst = (detail: number) => page.getByText('Let in').first().dispatchEvent('click', { detail });
+  await expect.poll(() => page.locator('li').count()).toBe(3);
+
+  await letInFirst(1);
+  await expect.poll(() => page.locator('li').count()).toBe(2);
+  await letInFirst(2);
+  await page.getByText('Let in').last().click();
+
+  await page.locator('li', { hasText: 'C 3' }).waitFor({ state: 'detached' });
+  expect(await page.locator('li').allInnerTexts()).toEqual(['B 2\nLet in']);
+});
+
+test('a page outlives its first server, and finds out what became of a lost answer', async () => {
+  const proxies = await Promise.all([Proxy.to(addresses), Proxy.to(addresses)]);
+  onTestFinished(() => proxies.forEach((proxy) => proxy.close()));
+  const [first, others] = proxies;
+  others.cut();
+  // The page keeps its default addresses, and its sockets are led to the proxies.
+  const redirect = `WebSocket = class extends WebSocket {
+    constructor(url, protocols) { super(url.replace(/127.0.0.1:\\d+/, url.includes(':7400') ? '${first.address}' : '${others.address}'), protocols); }
+  }`;
+  const page = await visit((it) => it.addInitScript(redirect), '');
+  await page.getByLabel('Plate').fill('LOST 1');
+
+  first.hold('toProcess');
+  await page.getByText('Arrive').click();
+  await expect.poll(() => page.getByRole('alert').innerText()).not.toBe('');
+  first.cut();
+  others.heal();
+
+  await expect.poll(() => page.locator('li').allInnerTexts()).toContain('LOST 1\nLet in');
+  await expect.poll(() => page.getByRole('alert').innerText()).toBe('');
 });
 
 test('a provider keeps one connection and only the shares in use, and leaves nothing when it unmounts', async () => {

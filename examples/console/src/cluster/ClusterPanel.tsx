@@ -1,4 +1,5 @@
 import { describeKey } from '@hawser/client';
+import { useConnectionState } from '@hawser/client/react';
 import type { Port } from '../port/port';
 import type { Status } from './status';
 import { Trend } from './Trend';
@@ -8,11 +9,12 @@ const SHOWN_HOT_OBJECTS = 3;
 
 export function ClusterPanel({ port }: { port: Port }) {
   const { status, commitsPerSecond, latenciesMs } = useCluster(port);
+  const isCutOff = ['disconnected', 'closed'].includes(useConnectionState(port.hawser));
   return (
     <div className="panel cluster">
       <section className="servers">
         <h2>Servers and the groups they lead</h2>
-        {status && <Servers {...status} />}
+        {status && !isCutOff ? <Servers {...status} /> : <p className="hint">The cluster does not tell its status.</p>}
       </section>
       <Trend title="Commits" unit="a second, by everyone" samples={commitsPerSecond} />
       <Trend title="Commit latency" unit="ms, from this page" samples={latenciesMs} />

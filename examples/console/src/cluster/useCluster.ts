@@ -16,10 +16,12 @@ export function useCluster({ hawser, areas }: Port) {
   useEffect(() => {
     let last: { status: Status; atMs: number } | undefined;
     return repeat(async () => {
-      const now = { status: await hawser.admin<Status>('status'), atMs: performance.now() };
+      const status = await hawser.admin<Status>('status').catch(() => undefined);
+      setStatus(status);
+      if (!status) return;
+      const now = { status, atMs: performance.now() };
       if (last)
         setCommitsPerSecond(appending((1000 * commitsBetween(last.status, now.status)) / (now.atMs - last.atMs)));
-      setStatus(now.status);
       last = now;
     });
   }, [hawser]);

@@ -139,9 +139,10 @@ function Caption({ standing, boxes, shares, doubts }: CaptionProps) {
   );
 }
 
-function Details({ box, place }: Standing) {
+function Details({ box, place, isPending }: Standing) {
   const facts = [nameOf(place), `${(box.weightKg / 1000).toFixed(1)} t`, `placed by ${box.movedBy}`];
   if (typeof box.celsius === 'number') facts.push(`${box.celsius.toFixed(1)} °C`);
+  if (isPending) facts.unshift('cannot be moved again until its move is confirmed');
   return (
     <p>
       <b>{box.number}</b> {facts.join(' · ')}

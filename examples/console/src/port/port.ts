@@ -21,7 +21,12 @@ export async function openPort(planner: string): Promise<Port> {
   const { gateways, token }: Config = await (await fetch('/config.json')).json();
   const cable = new Cable();
   const hawser = await Hawser.connect(gateways, { token, openSocket: (url) => cable.open(url) });
-  const shares = await hawser.open(await hawser.list('port/'));
-  const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
-  return { hawser, areas, planner, viewers: shares[0]!.map('viewers'), cable };
+  try {
+    const shares = await hawser.open(await hawser.list('port/'));
+    const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
+    return { hawser, areas, planner, viewers: shares[0]!.map('viewers'), cable };
+  } catch (failure) {
+    hawser.close();
+    throw failure;
+  }
 }
