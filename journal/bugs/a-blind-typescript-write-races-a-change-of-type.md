@@ -10,6 +10,6 @@ Reports: 51. Harm: lost data. State: open.
 
 **Cause.** A leader checks the names of the fields that a blind write replaces, but not their types.
 
-**What was weighed.** The client could read, or guard, each field to which it writes a fraction. Blind updates of one field would then conflict and run again, which the manual promises that they do not, and a page's quick edits could commit out of order. The right fix is a new guard by which a leader compares only the tags of some fields. It needs a new message in the protocol, and has not been built.
+**What was weighed.** The client could read, or guard, each field to which it writes a fraction. Blind updates of one field would then conflict and run again, which the manual promises that they do not, and a page's quick edits could commit out of order. The right fix is a new guard by which a leader compares only the tags of some fields. It needs a new message in the protocol, and has not been built. It would not cover a put under a new key, which only another entry can warn. Java reads no float as a decimal, so it can widen only whole numbers without rewriting them, and a whole number that races such a change stays readable.
 
 **Test.** "A blind update keeps a decimal that has replaced a number since its snapshot" in `edits.test.ts` is expected to fail.

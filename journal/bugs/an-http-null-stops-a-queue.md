@@ -8,7 +8,7 @@ Reports: 51. Harm: hang. State: fixed.
 
 **Cause.** HTTP and imports took null as a whole value, which no library writes. `take` took it for no value.
 
-**Fix.** JSON's null is refused as a whole value, and so is a `$map` with one key twice, which lost a pair. A null that is stored already is shown as an `$object`, so it no longer looks like a deletion in the feed, and `take` returns it.
+**Fix.** JSON's null is refused as a whole value. A null that is stored already is shown as an `$object`, so it no longer looks like a deletion in the feed, and `take` returns it.
 
 **Cost.** A line of an older export whose value is null is refused.
 

@@ -170,3 +170,23 @@ test('a body waits for an open share after it has written to one that is not', a
 
   expect(await taken).toBe('lift');
 });
+
+// journal/bugs/a-dead-ref-hides-the-new-share-of-its-name.md
+test('a body that has followed a dead reference can use the new share of that name', async () => {
+  const { owner, stranger, remote } = await twoOn('remote/again');
+  const dead = remote.map('slots').ref('a');
+  await owner.delete('remote/again');
+  await owner.create('remote/again');
+  const slots = (await stranger.remote('remote/again')).map('slots');
+
+  await stranger.transact((tx) => {
+    try {
+      follow(tx, dead);
+    } catch (failure) {
+      if (!(failure instanceof ShareDeletedError)) throw failure;
+      slots.put(tx, 'a', 'box');
+    }
+  });
+
+  expect(await stranger.fetch((now) => slots.get(now, 'a'))).toBe('box');
+});

@@ -1,3 +1,4 @@
+import { ShareDeletedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Extracts, NOTHING } from '../remote/extracts.js';
 import type { Glimpses } from '../remote/glimpses.js';
@@ -177,6 +178,8 @@ export class Draft extends TrackedReads implements Transaction {
       remotes.glimpses,
     );
     this.remoteWriters.push(writer);
+    // A share that is gone must not take its name from its successor.
+    if (writer.fetched.setback instanceof ShareDeletedError) throw writer.fetched.setback;
     if (!writer.fetched.place) writer.load(NOTHING);
     this.writers.set(share, writer);
     return writer;

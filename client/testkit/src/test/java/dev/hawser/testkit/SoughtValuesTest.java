@@ -1,6 +1,7 @@
 package dev.hawser.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.FeedChange;
 import dev.hawser.Hawser;
@@ -66,6 +67,15 @@ class SoughtValuesTest {
         assertThat(collectionsWith(capitals)).containsExactly("byId");
         assertThat(collectionsWith("[" + capitals + ", n]")).containsExactly("byVisit");
         assertThat(collectionsWith("[" + capitals + ", N]")).isEmpty();
+    }
+
+    @Test
+    @SuppressWarnings("deprecation") // Only the constructor makes such a locale in Java 17.
+    void aLocaleThatWouldNotComeBackIsRefused() {
+        var locales = hawser.create("office").map("locales", Locale.class);
+
+        assertThatThrownBy(() -> hawser.run(tx -> locales.put(tx, "ann", new Locale("en_US"))))
+                .hasMessageContaining("en_us");
     }
 
     private List<String> collectionsWith(String key) {

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
@@ -145,11 +146,21 @@ record ScalarCodec(
                 .text(URI.class, URI::create)
                 .add(
                         Locale.class,
-                        locale -> Values.ofString(locale.toLanguageTag()),
+                        locale -> Values.ofString(tagOf(locale)),
                         value -> new Locale.Builder()
                                 .setLanguageTag(Values.toString(value))
                                 .build());
         return table.codecs();
+    }
+
+    /** A tag silently leaves out what is ill-formed. */
+    private static String tagOf(Locale locale) {
+        String tag = locale.toLanguageTag();
+        if (!Locale.forLanguageTag(tag).equals(locale)) {
+            throw new MappingException("The locale " + locale + " would be read back as the tag " + tag
+                    + ". Make it with Locale.forLanguageTag, from a tag such as en-US.");
+        }
+        return tag;
     }
 
     /** Also reads a decimal that fits, which a version with a wider field has written. */
