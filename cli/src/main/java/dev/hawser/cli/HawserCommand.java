@@ -15,6 +15,7 @@ import dev.hawser.cli.admin.RevokeCommand;
 import dev.hawser.cli.admin.StatusCommand;
 import dev.hawser.cli.backup.BackupCommand;
 import dev.hawser.cli.backup.RestoreCommand;
+import dev.hawser.cli.common.StandardOutput;
 import dev.hawser.cli.data.ChangesCommand;
 import dev.hawser.cli.data.DeleteCommand;
 import dev.hawser.cli.data.GetCommand;
@@ -32,11 +33,6 @@ import dev.hawser.cli.transfer.ImportCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -93,9 +89,7 @@ public final class HawserCommand {
     public static void runAndExit(String[] arguments, Class<?>... moreSubcommands) {
         Logging.configure("warn");
         CommandLine root = commandLine(moreSubcommands);
-        // System.out hides a closed pipe or a full disk, and 'changes' would acknowledge lines that nobody got.
-        var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
-        root.setOut(new PrintWriter(out, true, StandardCharsets.UTF_8));
+        root.setOut(new StandardOutput());
         System.exit(root.execute(arguments));
     }
 

@@ -6,7 +6,10 @@ import dev.hawser.FeedBatch;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.cli.common.StandardOutput;
+import dev.hawser.client.HawserClient;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +22,8 @@ import picocli.CommandLine.Parameters;
         name = "changes",
         header = "Print every commit to some shares as a line of JSON, from where a named consumer left off.",
         description =
-                "The cluster keeps the consumer's position, which is raised once lines have been written. So after a kill some lines may"
-                        + " come again. A pipe takes lines that its reader may never see: to be sure, store each line's position, and resume with --after. A new consumer starts at the oldest commit that is retained.",
+                "The cluster keeps the consumer's position, which is raised once lines are safe in a file. So after a kill some lines may"
+                        + " come again. The reader of a pipe may never see its lines, so it must store each one's position, and resume with --after. A new consumer starts at the oldest commit that is retained.",
         exitCodeListHeading = "%nExit status:%n",
         exitCodeList = {
             "0:it has caught up",
@@ -62,6 +65,9 @@ public final class ChangesCommand extends PrintingCommand {
     @Override
     public Integer call() {
         try (Hawser hawser = cluster.connect()) {
+            if (after != null) {
+                Futures.await(((HawserClient) hawser).feeds().checkPosition(after));
+            }
             Feed feed = hawser.feed(
                     Objects.requireNonNull(consumer),
                     Objects.requireNonNull(pattern),
@@ -69,9 +75,16 @@ public final class ChangesCommand extends PrintingCommand {
             if (after != null) {
                 feed.seek(after);
             }
+            boolean acknowledges = !(out() instanceof StandardOutput output) || output.isFile();
+            if (!acknowledges && after != null) {
+                feed.acknowledge(after);
+            } else if (!acknowledges) {
+                err().println(
+                                "-- The output is no file, so the next run repeats these lines, unless --after names the last one that was handled.");
+            }
             while (true) {
                 try {
-                    return print(feed);
+                    return print(feed, acknowledges);
                 } catch (UnavailableException outage) {
                     if (untilNow
                             || Thread.currentThread().isInterrupted()
@@ -85,17 +98,21 @@ public final class ChangesCommand extends PrintingCommand {
         }
     }
 
-    private int print(Feed feed) {
+    private int print(Feed feed, boolean acknowledges) {
         long dueNanos = System.nanoTime();
         while (true) {
             FeedBatch batch = feed.next();
             batch.commits().forEach(commit -> out().print(format.commits().lineOf(commit)));
+            boolean isDone = untilNow && batch.isCaughtUp();
+            boolean isDue = acknowledges && (isDone || System.nanoTime() - dueNanos >= 0);
+            if (isDue && out() instanceof StandardOutput file) {
+                file.sync();
+            }
             // This flushes the lines, too.
             if (out().checkError()) {
                 return 1;
             }
-            boolean isDone = untilNow && batch.isCaughtUp();
-            if (isDone || System.nanoTime() - dueNanos >= 0) {
+            if (isDue) {
                 feed.acknowledge(batch.position());
                 dueNanos = System.nanoTime() + ACKNOWLEDGE_EVERY_NANOS;
             }

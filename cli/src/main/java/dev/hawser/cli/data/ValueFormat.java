@@ -23,6 +23,8 @@ final class ValueFormat {
     }
 
     CommitJson commits() {
-        return new CommitJson(this::show);
+        return new CommitJson(
+                this::show,
+                change -> isTyped ? TypedJson.ofKey(change.decodedKey()).toString() : Json.quote(change.key()));
     }
 }

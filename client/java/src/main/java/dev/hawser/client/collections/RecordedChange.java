@@ -51,11 +51,15 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
     }
 
     private List<?> partsOfKey() {
+        return decodedKey() instanceof List<?> tuple ? tuple : List.of(decodedKey());
+    }
+
+    /** Returns the key of a map or set as its type of key decodes it, and any other's text. */
+    public Object decodedKey() {
         try {
-            Object key = kind() == FeedChange.Kind.MAP || kind() == FeedChange.Kind.SET ? owner.entryOf(stored) : key();
-            return key instanceof List<?> tuple ? tuple : List.of(key);
+            return kind() == FeedChange.Kind.MAP || kind() == FeedChange.Kind.SET ? owner.entryOf(stored) : key();
         } catch (MalformedException cutShort) {
-            return List.of();
+            return key();
         }
     }
 

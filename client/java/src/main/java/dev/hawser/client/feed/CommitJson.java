@@ -10,8 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the commits of a feed as JSON, given how to show an object. */
-public record CommitJson(Function<byte[], String> show) {
+/** Shows the commits of a feed as JSON, given how to show an object and a key. */
+public record CommitJson(Function<byte[], String> show, Function<RecordedChange, String> showKey) {
     public @Nullable String before(FeedChange change) {
         var recorded = (RecordedChange) change;
         return recorded.json(recorded.was(), show);
@@ -35,7 +35,7 @@ public record CommitJson(Function<byte[], String> show) {
     private String toJson(FeedChange change) {
         return "{\"share\":" + Json.quote(change.share()) + ",\"collection\":" + Json.quote(change.collection())
                 + ",\"kind\":\"" + change.kind().name().toLowerCase(Locale.ROOT) + "\",\"key\":"
-                + Json.quote(change.key())
+                + showKey.apply((RecordedChange) change)
                 + ",\"before\":" + before(change) + ",\"after\":" + after(change) + "}";
     }
 

@@ -58,6 +58,11 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
                         .toList());
     }
 
+    /** Fails unless the text is a position of this cluster. Opening a feed may create its consumer, so a request's position is checked first. */
+    public CompletableFuture<?> checkPosition(String position) {
+        return ask(ToGateway.ListConsumers::new).thenApply(known -> new Positions(known.history()).parse(position));
+    }
+
     private static FeedConsumer consumerIn(ToProcess.Consumers reply, int index) {
         ConsumerEntry entry = reply.consumers().get(index);
         return new FeedConsumer(

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -134,10 +135,21 @@ public final class CollectionKey {
         try {
             return kind == CollectionKind.QUEUE
                     ? HexFormat.of().formatHex(Values.copy(rest))
-                    : entryOf(key).toString();
+                    : textOfEntry(entryOf(key));
         } catch (MalformedException cutShort) {
             return HexFormat.of().formatHex(Values.copy(rest));
         }
+    }
+
+    /** A part of a tuple is quoted if it could pass for several, or for a quoted one. */
+    private static String textOfEntry(Object entry) {
+        return entry instanceof List<?> tuple
+                ? tuple.stream()
+                        .map(Object::toString)
+                        .map(part -> part.contains(", ") || part.startsWith("\"") ? Json.quote(part) : part)
+                        .toList()
+                        .toString()
+                : entry.toString();
     }
 
     private Key entryPrefix() {

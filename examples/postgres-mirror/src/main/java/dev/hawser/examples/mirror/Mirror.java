@@ -2,7 +2,6 @@ package dev.hawser.examples.mirror;
 
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
-import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import java.sql.Connection;
@@ -12,14 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a row for each container that arrives in a yard, moves or leaves. The feed's position is saved in the transaction that adds the
@@ -87,19 +79,20 @@ public final class Mirror {
         try (PreparedStatement insert =
                 database.prepareStatement("INSERT INTO moves VALUES (DEFAULT, ?, ?, ?, ?, ?, ?, ?)")) {
             for (FeedCommit commit : commits) {
-                Map<String, String> from = slotsByContainer(commit, change -> change.before(Container.class));
-                Map<String, String> to = slotsByContainer(commit, change -> change.after(Container.class));
-                Set<String> moved = new TreeSet<>(from.keySet());
-                moved.addAll(to.keySet());
-                moved.removeIf(container -> Objects.equals(from.get(container), to.get(container)));
-                for (String container : moved) {
+                var moves = new Moves();
+                commit.changes().forEach(moves::add);
+                for (String yard : commit.deletedShares()) {
+                    insert.executeBatch();
+                    empty(yard, database, moves);
+                }
+                for (Moves.Move move : moves.drain()) {
                     insert.setString(1, commit.id().toString());
                     insert.setObject(2, commit.timeOfDay().atOffset(ZoneOffset.UTC));
-                    insert.setString(3, commit.identity());
-                    insert.setString(4, commit.label());
-                    insert.setString(5, container);
-                    insert.setString(6, from.get(container));
-                    insert.setString(7, to.get(container));
+                    insert.setString(3, Moves.escape(commit.identity()));
+                    insert.setString(4, Moves.escape(commit.label()));
+                    insert.setString(5, move.container());
+                    insert.setString(6, move.from());
+                    insert.setString(7, move.to());
                     insert.addBatch();
                 }
             }
@@ -107,15 +100,18 @@ public final class Mirror {
         }
     }
 
-    private static Map<String, String> slotsByContainer(
-            FeedCommit commit, Function<FeedChange, @Nullable Container> side) {
-        Map<String, String> slots = new HashMap<>();
-        for (FeedChange change : commit.changes()) {
-            Container container = change.collection().equals("slots") ? side.apply(change) : null;
-            if (container != null) {
-                slots.put(container.number(), change.share() + ":" + change.key());
+    /** The feed does not list the objects of a deleted share, so the rows so far must tell which containers leave. */
+    private static void empty(String yard, Connection database, Moves moves) throws SQLException {
+        try (PreparedStatement query =
+                database.prepareStatement("SELECT container, to_slot FROM moves WHERE starts_with(to_slot, ?)"
+                        + " EXCEPT ALL SELECT container, from_slot FROM moves WHERE starts_with(from_slot, ?)")) {
+            query.setString(1, Moves.slot(yard, ""));
+            query.setString(2, Moves.slot(yard, ""));
+            try (ResultSet held = query.executeQuery()) {
+                while (held.next()) {
+                    moves.leave(held.getString(1), held.getString(2));
+                }
             }
         }
-        return slots;
     }
 }

@@ -11,6 +11,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.launch.ChildJvm;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,12 +21,19 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the mirror as a process of its own, against a real PostgreSQL. */
 @Timeout(180)
@@ -33,11 +41,12 @@ class MirrorTest {
     /** Debian's script makes a database for as long as a command runs. */
     private static final Path VIRTUAL_ENVIRONMENT = Path.of("/usr/bin/pg_virtualenv");
 
-    @Test
-    void everyMoveGetsOneRowThoughTheMirrorItsDatabaseSessionAndEachServerAreKilled(@TempDir Path folder)
-            throws Exception {
+    private final Process postgres;
+    private final String url;
+
+    MirrorTest() throws IOException {
         assumeTrue(Files.exists(VIRTUAL_ENVIRONMENT), "It needs Debian's package postgresql.");
-        Process postgres = new ProcessBuilder(
+        postgres = new ProcessBuilder(
                         VIRTUAL_ENVIRONMENT.toString(),
                         "-t",
                         "sh",
@@ -45,11 +54,76 @@ class MirrorTest {
                         "echo \"jdbc:postgresql://localhost:$PGPORT/postgres?user=$PGUSER&password=$PGPASSWORD\"; cat")
                 .redirectErrorStream(true)
                 .start();
-        String url = postgres.inputReader()
+        url = postgres.inputReader()
                 .lines()
                 .filter(line -> line.startsWith("jdbc:"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @AfterEach
+    void stopPostgres() throws Exception {
+        postgres.getOutputStream().close();
+        postgres.waitFor();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MSKU2", "MSKU2\0"})
+    void theRowsAddUpToTheYardsWhateverIsWrittenAndDeleted(String odd, @TempDir Path folder) throws Exception {
+        List<String> texts = List.of("MSKU1", odd);
+        var random = new Random(1);
+        Map<String, String> expected = new HashMap<>();
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1));
+                Connection database = DriverManager.getConnection(url);
+                Statement sql = database.createStatement()) {
+            Hawser planner = cluster.connect();
+            for (int step = 0; step < 40; step++) {
+                String share = random.nextBoolean() ? "yard/A" : "yard/A:B";
+                String prefix = share.replace(":", "\\:") + ":";
+                SharedMap<String, Mirror.Container> slots =
+                        planner.create(share).map("slots", Mirror.Container.class);
+                List<String> keys = List.of(odd + random.nextInt(20), "r" + random.nextInt(20));
+                String number = texts.get(random.nextInt(2));
+                planner.run(tx -> keys.forEach(key -> slots.put(tx, key, new Mirror.Container(number))));
+                keys.forEach(key -> expected.put(prefix + key.replace("\0", "\\0"), number.replace("\0", "\\0")));
+                if (step % 12 == 11) {
+                    planner.delete(share);
+                    expected.keySet().removeIf(slot -> slot.startsWith(prefix));
+                }
+            }
+            SharedMap<String, Integer> strange = planner.create("yard/Z").map("slots", Integer.class);
+            planner.run(tx -> strange.put(tx, "last", 7));
+            expected.put("yard/Z:last", "7");
+
+            Process mirror = ChildJvm.of(Mirror.class, cluster.addresses(), url)
+                    .logTo(folder.resolve("log"))
+                    .start();
+            try {
+                while (!rows(sql).contains("7 null yard/Z:last")) {
+                    assertThat(mirror.waitFor(50, TimeUnit.MILLISECONDS))
+                            .as("the mirror has ended")
+                            .isFalse();
+                }
+            } finally {
+                mirror.destroyForcibly();
+            }
+
+            List<String> held = new ArrayList<>();
+            for (String row : rows(sql)) {
+                String[] cells = row.split(" ", -1);
+                held.remove(cells[1] + "=" + cells[0]);
+                held.add(cells[2] + "=" + cells[0]);
+            }
+            held.removeIf(entry -> entry.startsWith("null="));
+            assertThat(held)
+                    .containsExactlyInAnyOrderElementsOf(
+                            expected.entrySet().stream().map(Object::toString).toList());
+        }
+    }
+
+    @Test
+    void everyMoveGetsOneRowThoughTheMirrorItsDatabaseSessionAndEachServerAreKilled(@TempDir Path folder)
+            throws Exception {
         List<Process> mirrors = new ArrayList<>();
         var isMoving = new AtomicBoolean(true);
         try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(3).groups(2));
@@ -81,8 +155,6 @@ class MirrorTest {
             assertThat(rows(sql)).isEqualTo(moves.get());
         } finally {
             mirrors.forEach(Process::destroyForcibly);
-            postgres.getOutputStream().close();
-            postgres.waitFor();
         }
     }
 

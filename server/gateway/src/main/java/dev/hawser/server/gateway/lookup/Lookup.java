@@ -132,8 +132,9 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
         }
         // An object may have gone to a new share, in a group that has not been asked.
         fetches.catalog().read(true, fetches.routes().loop(), answer.after(latest -> {
-            if (index.sharesAmong(latest.shares()).stream()
-                    .allMatch(share -> share.id() <= directory.shares().highestId())) {
+            if (latest.indexes().all().contains(index)
+                    && index.sharesAmong(latest.shares()).stream()
+                            .allMatch(share -> share.id() <= directory.shares().highestId())) {
                 fetches.order(time, storeSet, hits, answer);
             } else {
                 answer.fail(ToHistory.Unreadable.ELSEWHERE);

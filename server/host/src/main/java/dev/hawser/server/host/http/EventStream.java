@@ -4,6 +4,7 @@ import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
 import dev.hawser.client.feed.CommitJson;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.server.json.TypedJson;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 final class EventStream {
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int PAGE_BYTES = 128 << 10;
-    private static final CommitJson COMMITS =
-            new CommitJson(object -> Reads.VALUES.ofObject(object).toString());
+    private static final CommitJson COMMITS = new CommitJson(
+            object -> Reads.VALUES.ofObject(object).toString(),
+            change -> TypedJson.ofKey(change.decodedKey()).toString());
 
     private final Channel channel;
     private final FeedReader feed;

@@ -60,9 +60,10 @@ record Routes(HawserClient hawser, Channel channel) {
 
     /** Once the stream has begun, it is the whole answer, and so the future never completes. */
     private CompletableFuture<Answer> follow(Arguments query, @Nullable String lastEventId) {
-        return open(query).thenCompose(feed -> {
-            if (lastEventId != null || query.has("after")) {
-                feed.seek(lastEventId != null ? lastEventId : query.text("after"));
+        String after = lastEventId == null && query.has("after") ? query.text("after") : lastEventId;
+        return open(query, after).thenCompose(feed -> {
+            if (after != null) {
+                feed.seek(after);
             }
             new EventStream(channel, feed).start();
             return new CompletableFuture<>();
@@ -71,14 +72,19 @@ record Routes(HawserClient hawser, Channel channel) {
 
     private CompletableFuture<Answer> acknowledge(Arguments body) {
         String position = body.text("position");
-        return open(body)
+        return open(body, position)
                 .thenCompose(feed -> feed.acknowledgeAsync(position))
                 .thenApply(kept -> Answer.ok(Answer.object()));
     }
 
-    private CompletableFuture<FeedReader> open(Arguments arguments) {
+    private CompletableFuture<FeedReader> open(Arguments arguments, @Nullable String position) {
         Feed.Start start =
                 arguments.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
-        return hawser.feeds().open(arguments.text("consumer"), arguments.text("pattern"), start);
+        String consumer = arguments.text("consumer");
+        String pattern = arguments.text("pattern");
+        CompletableFuture<?> checked = position == null
+                ? CompletableFuture.completedFuture(true)
+                : hawser.feeds().checkPosition(position);
+        return checked.thenCompose(unused -> hawser.feeds().open(consumer, pattern, start));
     }
 }
