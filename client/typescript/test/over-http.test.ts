@@ -113,6 +113,7 @@ test.for<[string, number, () => ReturnType<typeof http>]>([
   ],
   ['4 MiB', 413, () => put('refusals', 'a', 'x'.repeat(4 << 20))],
   ['4 MiB', 413, () => http('commit', {}, { 'Content-Length': 5 << 20, Expect: '100-continue' })],
+  ['UTF-8', 400, () => http('entry?share=refusals&collection=boxes&key=%e4')],
   ['localhost', 403, () => http('shares', undefined, { Origin: 'https://other.example' })],
 ])('a refusal says "%s" in its error: %i', async ([words, status, send]) => {
   await (await cluster.connect()).create('refusals');

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.server.json.TypedJson;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +24,12 @@ record Arguments(ObjectNode members) {
             .build();
 
     static Arguments ofQuery(QueryStringDecoder address) {
+        // The decoder would put U+FFFD in place of other bytes, and so name another key.
+        byte[] bytes = QueryStringDecoder.decodeComponent(address.rawQuery(), StandardCharsets.ISO_8859_1)
+                .getBytes(StandardCharsets.ISO_8859_1);
+        TypedJson.require(
+                ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8),
+                "the query must be percent-encoded as UTF-8");
         ObjectNode members = Answer.object();
         address.parameters().forEach((name, values) -> {
             TypedJson.require(values.size() == 1, '"' + name + "\" is given more than once");
