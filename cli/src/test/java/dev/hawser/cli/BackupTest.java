@@ -23,6 +23,7 @@ import dev.hawser.SharedQueue;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.backup.Cut;
 import dev.hawser.cli.backup.Manifest;
 import dev.hawser.cli.backup.Restorer;
@@ -34,6 +35,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -60,6 +62,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final ClusterPlan SMALL = ClusterPlan.servers(1).groups(2);
@@ -521,7 +525,8 @@ class BackupTest {
             Hawser client = restored.connect();
             InvocationHandler killedAfterAMove = (proxy, method, arguments) -> {
                 Object result = method.invoke(client, arguments);
-                if (method.getName().equals("admin") && arguments[0].equals("move")) {
+                if (method.getName().equals("admin")
+                        && Arrays.toString(arguments).contains("\"move\"")) {
                     throw new IllegalStateException("killed");
                 }
                 return result;
@@ -597,6 +602,76 @@ class BackupTest {
                     application.transact(application.open("yard").map("slots", String.class)::entries);
             assertThat(slots).isEmpty();
             assertThat(ending).isInstanceOf(IllegalStateException.class).hasStackTraceContaining("has been restored");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStalledRestoreNeverLeavesAnOpenClusterWithoutItsIndex(boolean wakesBeforeTheOpening)
+            throws OutcomeUnknownException {
+        record Box(String number) {}
+        var index = new IndexDefinition("numbers", "yard", "slots", "number", !wakesBeforeTheOpening);
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            SharedMap<String, Box> yard = hawser.create("yard").map("slots", Box.class);
+            hawser.run(tx -> List.of("A", "B").forEach(slot -> yard.put(tx, slot, new Box("MSKU1"))));
+            hawser.admin("create-index", Json.write(index));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            Hawser client = restored.connect();
+            var hasStalled = new AtomicBoolean();
+            InvocationHandler stalling = (proxy, method, arguments) -> {
+                if (index.unique() && method.getName().equals("transactAsync")) {
+                    IndexCommand.awaitBuild(client, index.name(), waiting -> {});
+                }
+                if (Arrays.toString(arguments).contains(wakesBeforeTheOpening ? "finish-restore" : "drop-index")) {
+                    hasStalled.set(true);
+                    if (wakesBeforeTheOpening) {
+                        client.admin("drop-index", Json.write(index));
+                    } else {
+                        hawser("restore", "-c", restored.addresses(), file).succeeded();
+                    }
+                }
+                return method.invoke(client, arguments);
+            };
+            var stalled = (Hawser)
+                    Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, stalling);
+
+            assertThatThrownBy(() -> Restorer.restore(file, () -> stalled)).hasStackTraceContaining("another run");
+            if (wakesBeforeTheOpening) {
+                hawser("restore", "-c", restored.addresses(), file).succeeded();
+            }
+
+            assertThat(hasStalled).isTrue();
+            assertThat(restored.connect().admin("indexes", "{}")).contains("numbers");
+        }
+    }
+
+    @Test
+    void aRestoreSpreadsUniqueIndexesOverTheGroupsAndKeepsOverlappingOnesTogether() throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(1))) {
+            Hawser hawser = cluster.connect();
+            for (String port : List.of("north", "south")) {
+                for (Share share : hawser.create(List.of(port + "/berth", port + "/gate", port + "/yard"))) {
+                    hawser.run(tx -> share.map("plans", byte[].class).put(tx, "plan", new byte[500_000]));
+                }
+                hawser.admin(
+                        "create-index",
+                        Json.write(new IndexDefinition(port + "-seals", port + "/y*", "slots", "seal", true)));
+                hawser.admin(
+                        "create-index", Json.write(new IndexDefinition(port, port + "/*", "slots", "number", true)));
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored =
+                TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(2).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            Hawser hawser = restored.connect();
+            assertThat(hawser.locate("north/yard").group())
+                    .isEqualTo(hawser.locate("north/gate").group())
+                    .isNotEqualTo(hawser.locate("south/yard").group());
         }
     }
 

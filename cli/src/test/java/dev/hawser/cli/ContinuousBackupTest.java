@@ -10,7 +10,12 @@ import dev.hawser.Ref;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionAbortedException;
+import dev.hawser.cli.backup.BackupFile;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocation;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,6 +78,43 @@ class ContinuousBackupTest {
                             .failed())
                     .contains("another cluster");
         }
+    }
+
+    @Test
+    void aMomentOfAnAbsenceHasJustItsIndexesAndEmptySharesAndEveryRestoreKeepsRevocations() throws Exception {
+        Path file = folder.resolveSibling("port.backup");
+        var numbers = new IndexDefinition("numbers", "yard/*", "slots", "number", true);
+        var seals = new IndexDefinition("seals", "yard/*", "slots", "seal", true);
+        var thief = new Revocation(Revocation.Kind.SUBJECT, "thief", Revocation.FOREVER, Revocation.FOREVER);
+        Instant moment;
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+            following(cluster, () -> hawser.create("yard/earlier"));
+            hawser.delete("yard/earlier");
+            hawser.admin("create-index", Json.write(numbers));
+            hawser.create("yard/passing");
+            moment = pause();
+            hawser.delete("yard/passing");
+            hawser.admin("drop-index", Json.write(numbers));
+            hawser.admin("create-index", Json.write(seals));
+            hawser.create("yard/later");
+            following(cluster, () -> hawser.admin("revoke", Json.write(thief)));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            assertThat(hawser("restore", "-c", restored.addresses(), "--at", moment, folder)
+                            .succeeded())
+                    .contains("revocations");
+
+            Hawser hawser = restored.connect();
+            assertThat(hawser.list("")).containsExactly("yard/passing");
+            assertThat(hawser.admin("indexes", "{}"))
+                    .isEqualTo(Json.write(new IndexDefinition.Listing(List.of(numbers))));
+            assertThat(Json.read(hawser.admin("revocations", "{}"), Revocations.class)
+                            .all())
+                    .containsExactly(thief);
+        }
+        assertThat(BackupFile.verify(file).revocations().all()).containsExactly(thief);
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ class RecoverTest {
 
     private final Path folder;
     private final LocalCluster cluster;
+    private long lostTime;
 
     RecoverTest(@TempDir Path folder) {
         this.folder = folder;
@@ -48,8 +50,10 @@ class RecoverTest {
             // Group 1 then logs a version of the set of stores that the recovered cluster does not have.
             hawser("grow", "-c", cluster.addresses(), "--groups", 2).succeeded();
             hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
+            Thread follower = follow("running");
             try (Hawser running = Hawser.connect(cluster.addresses())) {
                 running.create(List.of("yard", "berth"));
+                copyFolder("running", "absent");
                 recoverWithoutLoss();
                 while (running.state() != ConnectionState.CONNECTED) {
                     assertThat(running.state()).isNotEqualTo(ConnectionState.CLOSED);
@@ -61,8 +65,53 @@ class RecoverTest {
                 while (running.state() != ConnectionState.CLOSED) {
                     Thread.sleep(100);
                 }
+                assertThatBackupsGoOn(follower);
+            } finally {
+                stop(follower);
             }
         }
+    }
+
+    /** One of them has had the lost commits, and the other must not take what has survived for the whole history. */
+    private void assertThatBackupsGoOn(Thread follower) throws InterruptedException {
+        awaitPresent(follower, "running");
+        stop(follow("absent"));
+        assertThat(hawser("restore", "--check", folder.resolve("running")).succeeded())
+                .contains("It has a gap");
+        assertThat(hawser("restore", "--check", folder.resolve("absent"), "--at", "cluster:" + lostTime)
+                        .failed())
+                .contains("begins again at");
+    }
+
+    private void copyFolder(String from, String to) throws IOException {
+        Path copy = Files.createDirectory(folder.resolve(to));
+        try (Stream<Path> files = Files.list(folder.resolve(from))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+    }
+
+    /** Starts a continuous backup, and waits until it has caught up. */
+    private Thread follow(String name) throws InterruptedException {
+        var follower = new Thread(() -> hawser("backup", "--follow", "-c", cluster.addresses(), folder.resolve(name)));
+        follower.start();
+        awaitPresent(follower, name);
+        return follower;
+    }
+
+    private void awaitPresent(Thread follower, String name) throws InterruptedException {
+        Instant moment;
+        do {
+            assertThat(follower.isAlive()).as("the backup goes on").isTrue();
+            moment = Instant.now();
+            Thread.sleep(1_000);
+        } while (hawser("restore", "--check", folder.resolve(name), "--at", moment).exitStatus() != 0);
+    }
+
+    private static void stop(Thread follower) throws InterruptedException {
+        follower.interrupt();
+        follower.join();
     }
 
     private void recoverWithoutLoss() throws IOException {
@@ -106,6 +155,7 @@ class RecoverTest {
     private void recoverFromOneOldFolder() {
         cluster.server(3).kill();
         TransactionId lost = move();
+        lostTime = lost.birth();
         cluster.server(1).wipe();
         cluster.server(2).kill();
         assertThat(step("install", 3, "first").succeeded()).contains("nothing was changed");

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,17 +68,20 @@ public final class BackupCommand extends PrintingCommand {
         Path path = Objects.requireNonNull(file);
         check(path);
         Duration patience = Duration.ofSeconds(patienceSeconds);
-        try (Hawser hawser = cluster.builder()
+        Supplier<Hawser> connect = () -> cluster.builder()
                 .asOperator()
                 .deadline(follows ? FOLLOWING_DEADLINE : patience)
-                .connect()) {
+                .connect();
+        try {
             if (follows) {
-                // This fails at once without the admin right.
-                hawser.admin("status", "{}");
-                new Follower(hawser, path, keep, patience, out()::println).run();
+                try (var follower = new Follower(connect, path, keep, patience, out()::println)) {
+                    follower.run();
+                }
             } else {
-                Manifest manifest = isLast ? takeLast(hawser, path, patience) : take(0, hawser, path, patience);
-                out().println("Wrote " + describe(manifest) + " to " + path + ".");
+                try (Hawser hawser = connect.get()) {
+                    Manifest manifest = isLast ? takeLast(hawser, path, patience) : take(0, hawser, path, patience);
+                    out().println("Wrote " + describe(manifest) + " to " + path + ".");
+                }
             }
         } catch (IOException failure) {
             throw new IllegalStateException("Cannot write " + path + ": " + failure, failure);

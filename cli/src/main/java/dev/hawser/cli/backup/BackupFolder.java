@@ -1,14 +1,20 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Lineage;
+import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -32,7 +38,7 @@ record BackupFolder(Path path) {
      *
      * @param fault what has kept it from going on, other than a last record that was still being written
      */
-    record End(HistoryPosition position, @Nullable String fault) {}
+    record End(int base, HistoryPosition position, @Nullable String fault) {}
 
     Path base(int number) {
         return path.resolve(String.format(Locale.ROOT, "%08d.backup", number));
@@ -78,8 +84,9 @@ record BackupFolder(Path path) {
         HistoryPosition position = HistoryPosition.after(manifest.time());
         String fault = null;
         for (int number : logs().subSet(base, Objects.requireNonNullElse(bases().higher(base), Integer.MAX_VALUE))) {
+            boolean hasHead = false;
             try (var in = new RecordReader(log(number))) {
-                in.readHead(LOG_MAGIC);
+                int format = in.readHead(LOG_MAGIC);
                 HistoryPosition reached = position;
                 if (!in.read(head ->
                         head.readLong() == manifest.history() && areAlike(HistoryPosition.read(head), reached))) {
@@ -89,28 +96,75 @@ record BackupFolder(Path path) {
                 }
                 // A run that was killed may have left half a record, and the next has gone on before that.
                 fault = null;
+                hasHead = true;
                 while (in.hasMore()) {
-                    LoggedIncrement next = in.read(LoggedIncrement::read);
+                    LoggedIncrement next = in.read(record -> LoggedIncrement.read(record, format));
                     position = next.increment().through();
                     if (!visitor.test(next)) {
-                        return new End(position, null);
+                        return new End(base, position, null);
                     }
                 }
             } catch (RecordReader.DamagedException damaged) {
-                fault = damaged.isCutShort ? fault : damaged.getMessage();
+                // A log gets its name only once its head is durable.
+                fault = damaged.isCutShort && hasHead ? fault : damaged.getMessage();
             }
         }
-        return new End(position, fault);
+        return new End(base, position, fault);
+    }
+
+    /** Does the same, and goes on past later bases as far as the next gap. */
+    End readOn(int first, Predicate<LoggedIncrement> visitor) throws IOException {
+        var wantsMore = new AtomicBoolean(true);
+        Predicate<LoggedIncrement> watched = next -> {
+            wantsMore.set(visitor.test(next));
+            return wantsMore.get();
+        };
+        End end = readLogs(first, watched);
+        for (int base : bases().tailSet(first, false)) {
+            // A cluster that was rolled back uses its times again, so a fresh copy may also be the earlier.
+            if (!wantsMore.get() || manifest(base).time() != end.position().wholeTime()) {
+                break;
+            }
+            end = readLogs(base, watched);
+        }
+        return end;
+    }
+
+    /** Returns the latest that the backup knows. A token is no safer because the data goes back to before its revocation. */
+    Revocations revocations() throws IOException {
+        int base = bases().last();
+        var latest = new AtomicReference<>(manifest(base).revocations());
+        readLogs(base, next -> {
+            if (next.revocations() != null) {
+                latest.set(next.revocations());
+            }
+            return true;
+        });
+        return Objects.requireNonNull(latest.get());
     }
 
     private static boolean areAlike(HistoryPosition one, HistoryPosition other) {
         return one.equals(other) || (one.wholeTime() == other.time() && other.wholeTime() == one.time());
     }
 
-    /** Deletes the files that no moment from this one on needs. */
-    void dropBefore(Instant oldest) throws IOException {
+    /**
+     * Deletes the files that only moments need which lie so long before the last base. Any clock may have been wrong, so that long must
+     * have passed by the bases' dates and also in cluster time, which follows no clock that can be set.
+     */
+    void keepOnly(Duration keep) throws IOException {
+        Manifest later = manifest(bases().last());
+        Instant oldest = later.takenAt().minus(keep);
+        long ranMicros = 0;
         for (int base : bases().descendingSet()) {
-            if (!manifest(base).takenAt().isAfter(oldest)) {
+            Manifest manifest = manifest(base);
+            long stepMicros = later.time() - manifest.time();
+            // A recovery's leap is no time that has passed.
+            ranMicros += stepMicros > 0 && stepMicros < Lineage.LEAP_MICROS / 2 ? stepMicros : 0;
+            later = manifest;
+            if (!manifest.takenAt().isAfter(oldest)
+                    && Duration.of(ranMicros, ChronoUnit.MICROS).compareTo(keep) >= 0) {
+                // The earlier files are the only other way to the moments after this base.
+                BackupFile.verify(base(base));
                 for (int earlier : bases().headSet(base)) {
                     Files.delete(base(earlier));
                 }

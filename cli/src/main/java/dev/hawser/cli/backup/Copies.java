@@ -9,6 +9,7 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,12 +53,25 @@ public final class Copies {
             RollingCopy copy = fill(spool, hawser, "*", patience);
             List<IndexDefinition> indexes = indexesIn(hawser);
             Instant timeOfDay = Futures.await(copy.findTimeOfDay());
-            return write(spool, copy.moment().history(), copy.moment().latest(), timeOfDay, indexes, path);
+            return write(
+                    spool,
+                    copy.moment().history(),
+                    copy.moment().latest(),
+                    timeOfDay,
+                    indexes,
+                    revocationsIn(hawser),
+                    path);
         }
     }
 
     static Manifest write(
-            Spool spool, long history, long time, Instant timeOfDay, List<IndexDefinition> indexes, Path path)
+            Spool spool,
+            long history,
+            long time,
+            Instant timeOfDay,
+            List<IndexDefinition> indexes,
+            Revocations revocations,
+            Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
         var objects = new LongAdder();
@@ -73,7 +87,8 @@ public final class Copies {
                 shares.stream().map(ListedShare::generation).toList(),
                 history,
                 shares.stream().map(ListedShare::id).toList(),
-                indexes);
+                indexes,
+                revocations);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
@@ -82,9 +97,17 @@ public final class Copies {
                 .indexes();
     }
 
+    static Revocations revocationsIn(Hawser hawser) {
+        return Json.read(hawser.admin("revocations", "{}"), Revocations.class);
+    }
+
+    static ClusterStatus statusOf(Hawser hawser) {
+        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
+    }
+
     /** Tells whether any store keeps history. This takes the admin right. */
     static boolean hasHistory(Hawser hawser) {
-        return Json.read(hawser.admin("status", "{}"), ClusterStatus.class).history().stores().stream()
+        return statusOf(hawser).history().stores().stream()
                 .anyMatch(store -> store.wholeMicros() > 0 || store.bytes() > 0 || store.fetching());
     }
 }

@@ -11,6 +11,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -41,7 +42,7 @@ public final class Cut {
     private final Manifest manifest;
     private final List<Pages> shares;
 
-    private Cut(long time, List<ShareCopy> copies, List<IndexDefinition> indexes) {
+    private Cut(long time, List<ShareCopy> copies, List<IndexDefinition> indexes, Revocations revocations) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -50,7 +51,8 @@ public final class Cut {
                 copies.stream().map(ShareCopy::name).toList(),
                 shares.stream().mapToLong(Pages::size).sum(),
                 copies.stream().map(ShareCopy::generation).toList(),
-                indexes);
+                indexes,
+                revocations);
     }
 
     /**
@@ -125,7 +127,7 @@ public final class Cut {
                 obstacle = "the gateway has not reached the time of the last commit";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
-                return new Cut(snapshot.time(), copies, Copies.indexesIn(hawser));
+                return new Cut(snapshot.time(), copies, Copies.indexesIn(hawser), Copies.revocationsIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

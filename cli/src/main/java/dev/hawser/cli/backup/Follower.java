@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
 import dev.hawser.Hawser;
+import dev.hawser.HawserException;
 import dev.hawser.NotRetainedException;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.Futures;
@@ -12,6 +13,7 @@ import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.IncrementReader;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.runtime.Micros;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -19,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a continuous backup up to date. It copies the cluster only for its first base, or if it has been away for longer than the history
  * lasts. Later bases, which keep restores short, are made from the folder itself on a second thread.
  */
-final class Follower {
+final class Follower implements AutoCloseable {
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration SYNC_EVERY = Duration.ofMillis(200);
     private static final Duration ACKNOWLEDGE_EVERY = Duration.ofSeconds(1);
@@ -44,17 +46,24 @@ final class Follower {
     /** Bases then take a ninth of the folder. */
     private static final int LOG_BYTES_PER_BASE_BYTE = 8;
 
-    private final HawserClient hawser;
+    private final Supplier<Hawser> connect;
     private final BackupFolder folder;
     private final @Nullable Duration keep;
     private final Duration patience;
     private final Consumer<String> report;
     private final ExecutorService merger = Executors.newSingleThreadExecutor();
     private CompletableFuture<Void> merging = CompletableFuture.completedFuture(null);
+    private HawserClient hawser;
     private boolean hasGap;
 
-    Follower(Hawser hawser, Path folder, @Nullable Duration keep, Duration patience, Consumer<String> report) {
-        this.hawser = (HawserClient) hawser;
+    Follower(
+            Supplier<Hawser> connect,
+            Path folder,
+            @Nullable Duration keep,
+            Duration patience,
+            Consumer<String> report) {
+        this.connect = connect;
+        hawser = (HawserClient) connect.get();
         this.folder = new BackupFolder(folder);
         this.keep = keep;
         this.patience = patience;
@@ -63,6 +72,8 @@ final class Follower {
 
     /** Goes on through outages, until the thread is interrupted or the cluster or the disk refuses. */
     void run() throws IOException {
+        // This fails at once without the admin right.
+        hawser.admin("status", "{}");
         Files.createDirectories(folder.path());
         try (FileChannel lock =
                 FileChannel.open(folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -79,27 +90,45 @@ final class Follower {
             while (true) {
                 followUntilFailure();
             }
-        } finally {
-            merger.shutdownNow();
         }
     }
 
+    @Override
+    public void close() {
+        merger.shutdownNow();
+        hawser.close();
+    }
+
     private void followUntilFailure() throws IOException {
+        boolean wasClosed = hawser.state() == ConnectionState.CLOSED;
         try {
-            follow(Futures.await(hawser.feeds().present("*", 0)).history());
-        } catch (NotRetainedException lost) {
-            report.accept(
-                    "The cluster no longer has the commits that follow this backup. The moments until the next base cannot be restored.");
-            hasGap = true;
-        } catch (UnavailableException outage) {
-            if (hawser.state() == ConnectionState.CLOSED
-                    || Thread.currentThread().isInterrupted()) {
-                throw outage;
+            if (wasClosed) {
+                // A cluster that was recovered with a loss takes no client of its predecessor.
+                hawser.close();
+                hawser = (HawserClient) connect.get();
+                wasClosed = false;
             }
-            report.accept("Still trying: " + outage.getMessage());
+            follow(Futures.await(hawser.feeds().present("*", 0)).history());
+        } catch (HawserException failure) {
+            boolean isShutOut = !wasClosed && hawser.state() == ConnectionState.CLOSED;
+            if (failure instanceof NotRetainedException
+                    || String.valueOf(failure.getMessage()).contains(HistoryPosition.ADVICE_IF_LOST)) {
+                noteGap();
+            } else if ((isShutOut || failure instanceof UnavailableException)
+                    && !Thread.currentThread().isInterrupted()) {
+                report.accept("Still trying: " + failure.getMessage());
+            } else {
+                throw failure;
+            }
         }
         Futures.await(merging);
         LockSupport.parkNanos(REST.toNanos());
+    }
+
+    private void noteGap() {
+        report.accept(
+                "The cluster no longer has all commits that follow this backup. The moments until the next base cannot be restored.");
+        hasGap = true;
     }
 
     private void follow(long history) throws IOException {
@@ -119,6 +148,11 @@ final class Follower {
             report.accept("Reading some of the history again, because " + end.fault() + ".");
         }
         HistoryPosition position = end.position();
+        if (position.time() < Copies.statusOf(hawser).lastLossTime()) {
+            // What has survived of the history before that recovery may have halves of commits.
+            noteGap();
+            return;
+        }
         // The cluster needs the consumer only to warn when the backup falls behind.
         String consumer = "backup/"
                 + HexFormat.of()
@@ -146,12 +180,9 @@ final class Follower {
         long syncedNanos = startNanos;
         long acknowledgedNanos = startNanos;
         long bytes = 0;
-        long version = 0;
+        var directory = new DirectoryWatch(hawser);
         for (Increment next = first; ; next = Futures.await(reader.next())) {
-            boolean listsIndexes = reader.reachedVersion() != version;
-            version = reader.reachedVersion();
-            bytes += log.write(new LoggedIncrement(
-                    next, listsIndexes, listsIndexes ? Copies.indexesIn(hawser) : List.of())::write);
+            bytes += log.write(directory.complete(next, reader.reachedVersion())::write);
             long nowNanos = System.nanoTime();
             boolean isOver = bytes >= LOG_BYTES
                     || nowNanos - startNanos >= baseInterval().toNanos();
@@ -184,9 +215,9 @@ final class Follower {
         for (int log : folder.logs().subSet(base, number)) {
             logBytes += Files.size(folder.log(log));
         }
-        Instant dueAt = folder.manifest(base).takenAt().plus(baseInterval());
+        long dueTime = folder.manifest(base).time() + Micros.of(baseInterval());
         if (logBytes >= Math.max(LOG_BYTES, LOG_BYTES_PER_BASE_BYTE * Files.size(folder.base(base)))
-                || (logBytes > 0 && dueAt.isBefore(Instant.now()))) {
+                || (logBytes > 0 && dueTime <= time)) {
             merging = CompletableFuture.runAsync(() -> merge(number, time), merger);
         }
     }
@@ -194,12 +225,13 @@ final class Follower {
     /** The logs go on if this fails, as they are what cannot be had later. */
     private void merge(int number, long time) {
         try {
-            reportBase(RestorePoint.find(folder, new TimeOption(null, time)).writeTo(folder.base(number), "*"));
+            reportBase(RestorePoint.find(folder, new TimeOption(null, time))
+                    .writeTo(folder.base(number), "*", RestorePoint.Exactness.COMMITS));
             if (keep != null) {
-                folder.dropBefore(Instant.now().minus(keep));
+                folder.keepOnly(keep);
             }
         } catch (IOException | IllegalStateException failure) {
-            report.accept("Cannot write a new base: " + failure.getMessage()
+            report.accept("Cannot write a new base, or delete old files: " + failure.getMessage()
                     + " Run 'hawser restore --check' on the folder.");
         }
     }

@@ -3,21 +3,42 @@ package dev.hawser.cli.backup;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocations;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record in the log of a continuous backup.
  *
  * @param listsIndexes whether the indexes may have changed. If so, it has all that there are from here on
+ * @param revocations all that there are from here on, or null if they have not changed
+ * @param chronicle the next part of the directory's, which may begin and end at other times than the increment
  */
-record LoggedIncrement(Increment increment, boolean listsIndexes, List<IndexDefinition> indexes) {
+record LoggedIncrement(
+        Increment increment,
+        boolean listsIndexes,
+        List<IndexDefinition> indexes,
+        @Nullable Revocations revocations,
+        Chronicle chronicle) {
     void write(ByteWriter out) {
         increment.write(out);
-        out.writeBoolean(listsIndexes).writeList(indexes, IndexDefinition::write);
+        out.writeBoolean(listsIndexes)
+                .writeList(indexes, IndexDefinition::write)
+                .writeBoolean(revocations != null);
+        if (revocations != null) {
+            revocations.write(out);
+        }
+        chronicle.write(out);
     }
 
-    static LoggedIncrement read(ByteReader in) {
-        return new LoggedIncrement(Increment.read(in), in.readBoolean(), in.readList(IndexDefinition::read));
+    static LoggedIncrement read(ByteReader in, int format) {
+        return new LoggedIncrement(
+                Increment.read(in),
+                in.readBoolean(),
+                in.readList(IndexDefinition::read),
+                format >= 4 && in.readBoolean() ? Revocations.read(in) : null,
+                format >= 4 ? Chronicle.read(in) : Chronicle.NONE);
     }
 }

@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocations;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.List;
  *
  * @param id a random number other than 0, by which a cluster knows the backup that it is being filled from
  * @param time the cluster time of the cut: it holds exactly the commits up to then
- * @param takenAt when the cut was taken, by the clock of the machine that took it, or the stamp of its last commit if that is later
+ * @param takenAt when the cut was taken, which is never before the stamp of its last commit
  * @param generations for each share, what references to it hold beside its name
  * @param history the id of the cluster in which the history began, or 0 if it is not known
  * @param ids for each share, what that history calls it. There are none if the history is not known
@@ -26,7 +27,8 @@ public record Manifest(
         List<Long> generations,
         long history,
         List<Integer> ids,
-        List<IndexDefinition> indexes) {
+        List<IndexDefinition> indexes,
+        Revocations revocations) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -35,8 +37,9 @@ public record Manifest(
             List<String> shares,
             long objects,
             List<Long> generations,
-            List<IndexDefinition> indexes) {
-        this(id, time, takenAt, shares, objects, generations, 0, List.of(), indexes);
+            List<IndexDefinition> indexes,
+            Revocations revocations) {
+        this(id, time, takenAt, shares, objects, generations, 0, List.of(), indexes, revocations);
     }
 
     void write(ByteWriter out) {
@@ -49,6 +52,7 @@ public record Manifest(
                 .writeLong(history)
                 .writeInts(ids)
                 .writeList(indexes, IndexDefinition::write);
+        revocations.write(out);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -62,7 +66,7 @@ public record Manifest(
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
-                ? new Manifest(id, time, takenAt, shares, objects, generations, List.of())
+                ? new Manifest(id, time, takenAt, shares, objects, generations, List.of(), Revocations.NONE)
                 : new Manifest(
                         id,
                         time,
@@ -72,6 +76,7 @@ public record Manifest(
                         generations,
                         in.readLong(),
                         in.readList(ByteReader::readInt),
-                        in.readList(IndexDefinition::read));
+                        in.readList(IndexDefinition::read),
+                        format < 4 ? Revocations.NONE : Revocations.read(in));
     }
 }

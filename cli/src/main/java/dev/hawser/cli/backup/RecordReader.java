@@ -7,18 +7,25 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
- * Reads a file of a backup: four bytes for its kind, four for the format, and then records. A record is its length (4 bytes), a CRC-32C (4),
- * and its bytes. The checksum runs on through all the records so far, so a record that is missing, moved or from another file shows as
- * surely as a changed one.
+ * Reads a file of a backup: four bytes for its kind, four for the format, and then records.
+ *
+ * <pre>
+ * length of the body (4 bytes) | CRC-32C (4) | the body, which is the record's bytes and another CRC-32C
+ * </pre>
+ *
+ * The checksum runs on from the start of the file, so a record that is missing, moved or from another file shows as surely as a changed
+ * one. Before format 4 it covers only the records' bytes, and stands only before them.
  */
 final class RecordReader implements Closeable {
     private static final int MAX_RECORD_BYTES = 128 << 20;
+    private static final int FIRST_FORMAT_WITH_CHECKED_LENGTHS = 4;
 
     /** Says that a file does not hold what was written, or that its writer has not got further. */
     static final class DamagedException extends IOException {
@@ -35,6 +42,7 @@ final class RecordReader implements Closeable {
     private final Path path;
     private final DataInputStream in;
     private final CRC32C checksum = new CRC32C();
+    private boolean checksLengths;
 
     RecordReader(Path path) throws IOException {
         this.path = path;
@@ -43,16 +51,23 @@ final class RecordReader implements Closeable {
 
     /** Returns the format. */
     int readHead(int magic) throws IOException {
-        boolean isCutShort = Files.size(path) < 2 * Integer.BYTES;
-        if (isCutShort || in.readInt() != magic) {
-            throw new DamagedException(path + " is not a Hawser backup", isCutShort);
+        if (Files.size(path) < 2 * Integer.BYTES || in.readInt() != magic) {
+            throw new DamagedException(path + " is not a Hawser backup", false);
         }
         int format = in.readInt();
         if (format < 1 || format > BackupFile.FORMAT) {
             throw new IOException("%s has format %d, and this release reads up to format %d"
                     .formatted(path, format, BackupFile.FORMAT));
         }
+        checksLengths = format >= FIRST_FORMAT_WITH_CHECKED_LENGTHS;
+        if (checksLengths) {
+            add(format, checksum);
+        }
         return format;
+    }
+
+    static void add(int number, CRC32C checksum) {
+        checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
     }
 
     boolean hasMore() throws IOException {
@@ -63,19 +78,41 @@ final class RecordReader implements Closeable {
         try {
             int length = in.readInt();
             int expected = in.readInt();
-            ByteReader.require(length >= 0 && length <= MAX_RECORD_BYTES, "a record has an impossible length");
-            byte[] bytes = in.readNBytes(length);
-            if (bytes.length < length) {
+            int trailerBytes = checksLengths ? Integer.BYTES : 0;
+            if (checksLengths) {
+                add(length, checksum);
+                requireChecksum(expected);
+            }
+            ByteReader.require(
+                    length >= trailerBytes && length <= MAX_RECORD_BYTES, "a record has an impossible length");
+            byte[] bytes = in.readNBytes(length - trailerBytes);
+            if (bytes.length < length - trailerBytes) {
+                ByteReader.require(checksLengths || !endsWithin(bytes, expected), "a record's length is wrong");
                 throw new EOFException();
             }
             checksum.update(bytes);
-            ByteReader.require((int) checksum.getValue() == expected, "a checksum is wrong");
+            requireChecksum(checksLengths ? in.readInt() : expected);
             return decoder.apply(new ByteReader(bytes));
         } catch (EOFException end) {
             throw new DamagedException(path + " is damaged: it is cut short", true);
         } catch (MalformedException malformed) {
             throw damaged(String.valueOf(malformed.getMessage()));
         }
+    }
+
+    private void requireChecksum(int expected) {
+        ByteReader.require((int) checksum.getValue() == expected, "a checksum is wrong");
+    }
+
+    /** Tells whether a record that seems unfinished is all there, and only shorter than it says. */
+    private boolean endsWithin(byte[] rest, int expected) {
+        for (byte next : rest) {
+            checksum.update(next);
+            if ((int) checksum.getValue() == expected) {
+                return true;
+            }
+        }
+        return false;
     }
 
     DamagedException damaged(String how) {

@@ -29,16 +29,20 @@ final class RecordWriter implements Closeable {
         out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
         out.writeInt(magic);
         out.writeInt(BackupFile.FORMAT);
+        RecordReader.add(BackupFile.FORMAT, checksum);
     }
 
     /** Returns the record's length. */
     int write(Consumer<ByteWriter> encoder) throws IOException {
         var record = new ByteWriter();
         encoder.accept(record);
-        checksum.update(record.array(), 0, record.size());
-        out.writeInt(record.size());
+        int length = record.size() + Integer.BYTES;
+        out.writeInt(length);
+        RecordReader.add(length, checksum);
         out.writeInt((int) checksum.getValue());
         out.write(record.array(), 0, record.size());
+        checksum.update(record.array(), 0, record.size());
+        out.writeInt((int) checksum.getValue());
         return record.size();
     }
 

@@ -52,6 +52,12 @@ public final class RestoreCommand extends PrintingCommand {
             description = "Give them other names, such as recovered/007 or 'recovered/*'.")
     private @Nullable String newPattern;
 
+    @Option(
+            names = "--inexact",
+            description =
+                    "Restore a moment even if the backup does not tell which indexes and empty shares there were then.")
+    private boolean isInexact;
+
     @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")
     private boolean checkOnly;
 
@@ -83,8 +89,8 @@ public final class RestoreCommand extends PrintingCommand {
         RestorePoint point = RestorePoint.find(folder, at);
         if (!checkOnly) {
             out().printf(
-                            "Restoring %s. If this is interrupted, run it again with --at cluster:%d.%n",
-                            point.timeOfDay(), point.time());
+                            "Restoring %s. If this is interrupted, run it again with --at %s.%n",
+                            point.timeOfDay(), point.isTimeOfDay() ? point.timeOfDay() : "cluster:" + point.time());
         } else if (at == null) {
             checkAllMoments(folder);
         }
@@ -92,15 +98,23 @@ public final class RestoreCommand extends PrintingCommand {
         Path file = scratch.resolve("moment.backup");
         scratch.toFile().deleteOnExit();
         file.toFile().deleteOnExit();
-        point.writeTo(file, Objects.requireNonNullElse(pattern, "*"));
+        point.writeTo(file, Objects.requireNonNullElse(pattern, "*"), exactness());
         restoreFile(file);
+    }
+
+    /** The last moment is never refused, as it has all that the backup knows. */
+    private RestorePoint.Exactness exactness() {
+        if (at == null || isInexact) {
+            return RestorePoint.Exactness.COMMITS;
+        }
+        return pattern == null ? RestorePoint.Exactness.SHARES_AND_INDEXES : RestorePoint.Exactness.SHARES;
     }
 
     private void checkAllMoments(BackupFolder folder) throws IOException {
         long reached = -1;
         for (int base : folder.bases()) {
             Manifest manifest = BackupFile.verify(folder.base(base));
-            if (manifest.time() > reached) {
+            if (manifest.time() != reached) {
                 out().println((reached < 0 ? "Its first moment is " : "It has a gap that ends at ") + manifest.takenAt()
                         + ".");
             }
@@ -120,6 +134,9 @@ public final class RestoreCommand extends PrintingCommand {
                     path,
                     () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
             out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
+            out().printf(
+                            "It has the backup's %,d revocations of tokens. Repeat any that the backup cannot know of.%n",
+                            manifest.revocations().all().size());
         } else {
             Manifest manifest = BackupFile.verify(path);
             NavigableMap<Integer, String> targets =

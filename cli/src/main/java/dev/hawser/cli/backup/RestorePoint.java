@@ -7,6 +7,7 @@ import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.NamePatterns;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,17 +18,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One moment of a continuous backup, and the base from which it is reached. */
-record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay) {
+/**
+ * One moment of a continuous backup, and the base from which it is reached.
+ *
+ * @param isTimeOfDay whether it was asked for by its time of day, and not by its cluster time
+ */
+record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay, boolean isTimeOfDay) {
     /**
-     * A commit is stamped when it is applied, which for a parked one is long after its time. So a search for a time of day goes on until all
-     * commits have been too late for this much cluster time.
+     * A commit is stamped when it is applied, which for a parked one is long after its time, and leaders' clocks differ. But once all commits
+     * have been too late for this much cluster time, an earlier stamp means that the time of day has come twice.
      */
     private static final long OVERSHOOT_MICROS = Micros.ofSeconds(60);
+
+    private static final int MOST_DOUBTS_NAMED = 3;
+
+    /** What must be just as it was, or else the moment is refused. The commits always are. */
+    enum Exactness {
+        COMMITS,
+        SHARES,
+        SHARES_AND_INDEXES
+    }
 
     /** Finds a moment, or without one the latest. A time of day stands for the moment that has all commits that were stamped by then. */
     static RestorePoint find(BackupFolder folder, @Nullable TimeOption at) throws IOException {
@@ -55,36 +69,41 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
     private static RestorePoint findFrom(BackupFolder folder, int first, Search search, @Nullable TimeOption at)
             throws IOException {
         Instant timeOfDay = at == null ? null : at.timeOfDay();
-        BackupFolder.End end = folder.readLogs(first, search::take);
-        String resumption = "";
-        for (int base : folder.bases().tailSet(first, false)) {
-            Manifest next = folder.manifest(base);
-            if (search.isOver || next.time() > end.position().wholeTime()) {
-                resumption = ", and begins again at " + next.takenAt();
-                break;
-            }
-            end = folder.readLogs(base, search::take);
-        }
+        BackupFolder.End end = folder.readOn(first, search::take);
+        Integer afterGap = folder.bases().higher(end.base());
         String fault = end.fault();
         if (at == null ? fault != null : !search.hasArrived) {
             throw new IllegalStateException(
                     "%s reaches only as far as %s%s%s. To restore that moment, give --at cluster:%d."
                             .formatted(
                                     folder.path(),
-                                    search.timeOfDay(),
+                                    instantOf(search.wholeAtMicros),
                                     fault == null ? "" : ", because " + fault,
-                                    resumption,
+                                    afterGap == null
+                                            ? ""
+                                            : ", and begins again at "
+                                                    + folder.manifest(afterGap).takenAt(),
                                     search.time));
         }
+        if (search.secondTime != 0) {
+            throw new IllegalStateException(
+                    ("A server's clock went back, so %s has come more than once. Give --at cluster:%d for the first time, or"
+                                    + " --at cluster:%d for every commit that was stamped by then.")
+                            .formatted(at, search.time, search.secondTime));
+        }
         int nearest = first;
-        for (int base : folder.bases().tailSet(first, false)) {
+        for (int base : folder.bases().subSet(first, false, end.base(), true)) {
             if (folder.manifest(base).time() > search.time) {
                 break;
             }
             nearest = base;
         }
         return new RestorePoint(
-                folder, nearest, search.time, Objects.requireNonNullElse(timeOfDay, search.timeOfDay()));
+                folder,
+                nearest,
+                search.time,
+                Objects.requireNonNullElse(timeOfDay, instantOf(search.micros)),
+                timeOfDay != null);
     }
 
     /** Finds the last whole moment that is within two limits. */
@@ -94,12 +113,16 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
         private long wanted;
         long time;
         long micros;
+
+        /** Every commit that was stamped by this time of day has been taken. One commit's stamp says nothing of the other groups. */
+        long wholeAtMicros;
+
         boolean hasArrived;
+        private boolean hasSeenLaterStamp;
+        private boolean isOver;
 
-        /** Whether the servers have said so, and not only the clock of the backup's machine. */
-        private boolean hasSurelyArrived;
-
-        boolean isOver;
+        /** The last commit that has a fitting stamp, though the search was over, or 0. */
+        long secondTime;
 
         Search(Manifest base, long maxTime, long maxMicros) {
             this.maxTime = maxTime;
@@ -107,6 +130,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             time = base.time();
             wanted = maxMicros == Long.MAX_VALUE ? maxTime : time;
             micros = microsOf(base.takenAt());
+            wholeAtMicros = micros;
             hasArrived = time == maxTime || micros == maxMicros;
         }
 
@@ -115,29 +139,37 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             long wholeTime = increment.through().wholeTime();
             for (HistoryRecord record : HistoryRecord.readAll(increment.records())) {
                 long stamp = record.stamp().timeOfDayMicros();
-                if (stamp <= maxMicros && record.position().time() <= maxTime) {
+                if (stamp <= maxMicros && isOver) {
+                    secondTime = record.position().time();
+                } else if (stamp <= maxMicros && record.position().time() <= maxTime) {
                     wanted = Math.max(wanted, record.position().time());
                     micros = Math.max(micros, stamp);
                 }
-                hasSurelyArrived |= stamp >= maxMicros;
+                hasSeenLaterStamp |= stamp >= maxMicros;
             }
             if (wholeTime <= maxTime) {
                 micros = Math.max(micros, increment.wholeAtMicros());
             }
-            if (!hasSurelyArrived && increment.wholeAtMicros() != 0 && increment.wholeAtMicros() <= maxMicros) {
+            if (!hasSeenLaterStamp && increment.wholeAtMicros() != 0 && increment.wholeAtMicros() <= maxMicros) {
                 // Shares may have been created since the last commit.
                 wanted = Math.max(wanted, Math.min(maxTime, wholeTime));
             }
             time = Math.min(wanted, wholeTime);
-            hasSurelyArrived |= wholeTime >= maxTime;
-            hasArrived |= hasSurelyArrived || increment.wholeAtMicros() >= maxMicros;
-            isOver = hasSurelyArrived && wholeTime - wanted >= OVERSHOOT_MICROS;
-            return !isOver;
+            wholeAtMicros = increment.wholeAtMicros() == 0 ? wholeAtMicros : increment.wholeAtMicros();
+            // A clock that has gone back takes the arrival back too.
+            hasArrived = isOver || wholeTime >= maxTime || wholeAtMicros >= maxMicros;
+            isOver |= hasArrived && hasSeenLaterStamp && wholeTime - wanted >= OVERSHOOT_MICROS;
+            return wholeTime < maxTime;
         }
+    }
 
-        Instant timeOfDay() {
-            return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
-        }
+    private static Instant instantOf(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    }
+
+    /** Tells whether something with that date had happened by this moment. */
+    boolean follows(Chronicle.Dating date) {
+        return isTimeOfDay ? date.timeOfDayMicros() <= microsOf(timeOfDay) : date.time() <= time;
     }
 
     private static long microsOf(Instant instant) {
@@ -145,10 +177,11 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
     }
 
     /** Writes an ordinary backup of this moment, with the shares of the pattern. */
-    Manifest writeTo(Path path, String pattern) throws IOException {
+    Manifest writeTo(Path path, String pattern, Exactness exactness) throws IOException {
         try (var scratch = new ScratchFile(BackupFile.folderOf(path));
                 BackupFile file = BackupFile.open(folder.base(base))) {
-            Spool spool = scratch.newSpool(name -> NamePatterns.matches(pattern, name));
+            Predicate<String> isWanted = name -> NamePatterns.matches(pattern, name);
+            Spool spool = scratch.newSpool(isWanted);
             Manifest manifest = file.manifest();
             List<Consumer<Change>> copies = new ArrayList<>();
             for (int i = 0; i < manifest.shares().size(); i++) {
@@ -160,20 +193,37 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay)
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 block.objects().forEach(copies.get(block.share()));
             }
-            var indexes = new AtomicReference<>(manifest.indexes());
-            BackupFolder.End end = folder.readLogs(base, next -> {
-                Increment increment = next.increment();
-                if (next.listsIndexes() && increment.through().wholeTime() <= time) {
-                    indexes.set(next.indexes());
-                }
-                spool.add(increment, time);
-                return increment.through().wholeTime() < time;
+            var inventory = new Inventory(this, manifest);
+            BackupFolder.End end = folder.readOn(base, next -> {
+                spool.add(next.increment(), time);
+                return inventory.take(next);
             });
             if (end.position().wholeTime() < time) {
                 throw new IOException(folder.path() + " has lost a file while it was being read");
             }
+            inventory.correct(spool);
+            if (exactness == Exactness.SHARES_AND_INDEXES) {
+                refuseIfAny(inventory.indexesInDoubt());
+            }
+            if (exactness != Exactness.COMMITS) {
+                refuseIfAny(inventory.sharesInDoubt(spool, isWanted));
+            }
             return Copies.write(
-                    spool, manifest.history(), time, timeOfDay, Objects.requireNonNull(indexes.get()), path);
+                    spool, manifest.history(), time, timeOfDay, inventory.indexes(), folder.revocations(), path);
+        }
+    }
+
+    private void refuseIfAny(List<String> doubts) {
+        if (!doubts.isEmpty()) {
+            int named = Math.min(doubts.size(), MOST_DOUBTS_NAMED);
+            throw new IllegalStateException(
+                    ("%s does not tell whether %s%s existed at %s. Choose another moment, or add --inexact to get just this moment's"
+                                    + " commits, with the indexes and empty shares that the backup had last seen before it.")
+                            .formatted(
+                                    folder.path(),
+                                    String.join(", ", doubts.subList(0, named)),
+                                    named < doubts.size() ? " and " + (doubts.size() - named) + " more" : "",
+                                    timeOfDay));
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.net.channel.Addresses;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
@@ -89,11 +90,23 @@ final class BuildCommand extends PrintingCommand {
             out().printf(
                             "%nWrote cluster %s to %s. Run 'hawser recover install' with it on each of these, and then start them all:%n",
                             Directory.nameOf(cluster), path);
-            members.forEach(member -> out().printf("  server %d at %s%n", member.id(), member.address()));
+            members.forEach(member -> out().printf(
+                            "  server %d at %s%s%n",
+                            member.id(),
+                            member.address(),
+                            describe(rebuild.directory().layout().standingAfterRecovery(member.id()))));
         } catch (IOException failure) {
             throw new IllegalStateException(failure.getMessage(), failure);
         }
         return 0;
+    }
+
+    private static String describe(Standing standing) {
+        return switch (standing) {
+            case ACTIVE -> "";
+            case DRAINING -> ", which stays drained";
+            case LEAVING, REMOVED -> ", whose removal goes on";
+        };
     }
 
     private boolean isAccepted(Losses losses) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,14 @@ class BackupFileTest {
         Files.deleteIfExists(file);
         try (var out = new RecordWriter(file, BackupFile.MAGIC)) {
             out.write(new Manifest(
-                    1, 1, Instant.EPOCH, List.of("yard", "ship"), blocks.length, List.of(0L, 0L), List.of())::write);
+                    1,
+                    1,
+                    Instant.EPOCH,
+                    List.of("yard", "ship"),
+                    blocks.length,
+                    List.of(0L, 0L),
+                    List.of(),
+                    Revocations.NONE)::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

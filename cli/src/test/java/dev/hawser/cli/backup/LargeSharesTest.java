@@ -168,6 +168,7 @@ class LargeSharesTest {
                 1,
                 0,
                 Phase.RESTORING,
+                0,
                 new ReadOnlyStatus(ReadOnly.NEVER, List.of(), 0),
                 List.of(),
                 true,

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.cli.backup.RestorePoint.Exactness;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -9,6 +10,8 @@ import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -37,15 +40,17 @@ class RestorePointTest {
 
     private static long restore(BackupFolder folder, long micros) throws IOException {
         RestorePoint point = RestorePoint.find(folder, new TimeOption(instantOf(micros), 0));
-        return point.writeTo(folder.path().resolve("moment-" + micros), "*").time();
+        return point.writeTo(folder.path().resolve("moment-" + micros), "*", Exactness.SHARES_AND_INDEXES)
+                .time();
     }
 
     private static void fill(BackupFolder folder, long aheadMicros) throws IOException {
         try (var scratch = new ScratchFile(folder.path())) {
             Instant date = instantOf(stampOf(0) + Math.max(0, aheadMicros));
-            Copies.write(scratch.newSpool(), HISTORY, timeOf(0), date, List.of(), folder.base(1));
+            Copies.write(scratch.newSpool(), HISTORY, timeOf(0), date, List.of(), Revocations.NONE, folder.base(1));
         }
-        for (int commit = 1; commit <= COMMITS; commit++) {
+        // The backup goes on until the slowest clock has passed the last moment that is restored.
+        for (int commit = 1; commit <= COMMITS + 3; commit++) {
             var records = new ByteWriter();
             HistoryRecord.begin(
                     records,
@@ -60,11 +65,12 @@ class RestorePointTest {
                     List.of(),
                     records.toSlice());
             try (RecordWriter log = folder.beginLog(commit, HISTORY, HistoryPosition.after(timeOf(commit - 1)))) {
-                log.write(new LoggedIncrement(increment, false, List.of())::write);
+                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE)::write);
                 log.sync();
             }
             if (commit % 5 == 0) {
-                RestorePoint.find(folder, new TimeOption(null, timeOf(commit))).writeTo(folder.base(commit + 1), "*");
+                RestorePoint.find(folder, new TimeOption(null, timeOf(commit)))
+                        .writeTo(folder.base(commit + 1), "*", Exactness.COMMITS);
             }
         }
     }

@@ -93,6 +93,8 @@ record ServerMailbox(
             heartbeats.onDirectoryComing(from);
         } else if (message instanceof ToServer.Decided decided) {
             client.onDecided(from, decided);
+        } else if (message instanceof ToServer.Chronicled chronicled) {
+            client.onChronicled(chronicled);
         } else if (message instanceof ToServer.Dropped dropped) {
             deletions.onDropped(dropped.share());
         } else if (message instanceof ToServer.Agreed agreed) {

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What has happened to some shares in one stretch of the history. A continuous backup stores these.
  *
- * @param wholeAtMicros if not 0, every commit that was confirmed before this time of day, by the gateway's clock, is in this increment or an earlier one
+ * @param wholeAtMicros if not 0, every commit that had been stamped by this time of day is in this increment or an earlier one
  * @param shares those that the records name, and those that have been created, which leaves no record
  * @param listsAll whether all other shares are gone
  * @param gone the ids of shares that are no longer listed. The deletion of one that was never written leaves no record either

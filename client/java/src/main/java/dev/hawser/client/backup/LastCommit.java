@@ -19,7 +19,8 @@ final class LastCommit {
     private long through;
     private long stampMicros;
 
-    private LastCommit(Feeds feeds, String pattern, long through) {
+    private LastCommit(Feeds feeds, String pattern, long after, long through) {
+        this.after = after;
         this.feeds = feeds;
         this.pattern = pattern;
         this.through = through;
@@ -27,7 +28,8 @@ final class LastCommit {
 
     /** Returns its time of day, or 0 if the history has no commit so early. */
     static CompletableFuture<Long> stampUpTo(long time, Feeds feeds, String pattern) {
-        return new LastCommit(feeds, pattern, time).bisect();
+        // A page that has expired is refused only on the word of every store, and one may be down.
+        return feeds.oldestTime().thenCompose(oldest -> new LastCommit(feeds, pattern, oldest, time).bisect());
     }
 
     private CompletableFuture<Long> bisect() {

@@ -115,9 +115,7 @@ public final class Spool {
         }
         if (increment.through().wholeTime() <= throughTime) {
             unknown.forEach((id, share) -> byId.put(id, new Spooled(share)));
-            increment
-                    .gone()
-                    .forEach(id -> byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share));
+            increment.gone().forEach(this::removeIfUnwritten);
             if (increment.listsAll()) {
                 keepOnly(increment.shares());
             }
@@ -140,6 +138,27 @@ public final class Spool {
                 share.add(toChange.apply(next));
             }
         }
+    }
+
+    /** Adds a share that has no objects, unless it is there or a record has deleted it. */
+    public void addUnlessDeleted(ListedShare share) {
+        if (!isDeleted(share) && isWanted.test(share.name())) {
+            byId.computeIfAbsent(share.id(), id -> new Spooled(share));
+        }
+    }
+
+    public void removeIfUnwritten(int id) {
+        byId.computeIfPresent(id, (unused, share) -> share.isUnwritten() ? null : share);
+    }
+
+    /** Tells whether a record has deleted the share. */
+    public boolean isDeleted(ListedShare share) {
+        return deleted.contains(share.id());
+    }
+
+    /** Tells whether one of its shares has been given no change. */
+    public boolean isUnwritten(ListedShare share) {
+        return Objects.requireNonNull(byId.get(share.id())).isUnwritten();
     }
 
     /** Drops the unwritten shares that a list lacks. A written one goes only with the record of its deletion, as a list has no exact time. */

@@ -112,7 +112,7 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
     }
 
     /** Finds the time after which the history is whole. */
-    CompletableFuture<Long> oldestTime() {
+    public CompletableFuture<Long> oldestTime() {
         return findTime(0).thenApply(reply -> reply instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0L);
     }
 

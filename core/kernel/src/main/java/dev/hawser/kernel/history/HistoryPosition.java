@@ -19,6 +19,9 @@ public record HistoryPosition(long time, TxId id, long part) implements Comparab
     private static final TxId LAST_ID = new TxId(Long.MAX_VALUE, UNKNOWN_COMMIT, Long.MAX_VALUE);
     private static final long LAST_PART = (1L << 52) - 1;
 
+    /** Ends the refusal of a position that the cluster's history does not have. A continuous backup knows the case by it. */
+    public static final String ADVICE_IF_LOST = "Copy the shares afresh, or seek to an earlier position";
+
     /** It lies before every record. */
     public static final HistoryPosition START = after(0);
 

@@ -460,7 +460,7 @@ public sealed interface ToProcess extends Message {
      * @param earliest whatever is submitted from now on gets a later time
      * @param latest nothing that was committed or deleted before the shares were listed has a later time
      * @param shares those that are being deleted too. There are none if the version is the known one
-     * @param timeOfDayMicros the gateway's when it was asked
+     * @param timeOfDayMicros that of the leader whose clock is furthest behind. No commit that was stamped by then is after the latest time
      */
     record Present(
             int request,

@@ -28,6 +28,50 @@ public sealed interface Command extends Message {
         return null;
     }
 
+    /** Returns the command without its ticket. */
+    default Command unwrapped() {
+        return this instanceof Ordered order ? order.command() : this;
+    }
+
+    /** A command with the date at which the leader has proposed it, for the {@link Chronicle}. */
+    record Dated(Chronicle.Dating date, Command command) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            DirectoryState next = command.applyTo(state);
+            Chronicle soFar =
+                    state.chronicle().equals(Chronicle.NONE) ? Chronicle.beginningAt(date) : state.chronicle();
+            return new DirectoryState(
+                    next.directory(),
+                    next.fencedThrough(),
+                    next.orders(),
+                    soFar.with(command, date, state.directory(), next.directory()));
+        }
+
+        @Override
+        public @Nullable Problem refusalIn(DirectoryState state) {
+            return command.refusalIn(state);
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            date.write(out.writeByte(160));
+            command.write(out);
+        }
+    }
+
+    /** Changes nothing. The leader answers with what the {@link Chronicle} has after a cluster time. */
+    record ReadChronicle(long after) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(161).writeVarint(after);
+        }
+    }
+
     /** A command with the ticket by which it takes effect at most once, and never late. {@link Orders} has the rules. */
     record Ordered(Ticket ticket, String subject, Command command) implements Command {
         @Override
@@ -52,7 +96,7 @@ public sealed interface Command extends Message {
                     : next.directory().renumbered();
             var decision = new Orders.Decision(ticket.id(), directory.version(), subject, refusal);
             return new DirectoryState(
-                    directory, next.fencedThrough(), state.orders().with(decision));
+                    directory, next.fencedThrough(), state.orders().with(decision), state.chronicle());
         }
 
         @Override
@@ -138,7 +182,8 @@ public sealed interface Command extends Message {
     record Fence(long birth) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return new DirectoryState(state.directory(), Math.max(state.fencedThrough(), birth), state.orders());
+            return new DirectoryState(
+                    state.directory(), Math.max(state.fencedThrough(), birth), state.orders(), state.chronicle());
         }
 
         @Override
@@ -901,6 +946,8 @@ public sealed interface Command extends Message {
             case 104 -> new MergeStep.Retire(in.readInt());
             case 91 -> new CreateIndex(IndexDefinition.read(in), in.readVarint());
             case 92 -> new DropIndex(in.readString(), in.readVarint());
+            case 160 -> new Dated(Chronicle.Dating.read(in), read(in));
+            case 161 -> new ReadChronicle(in.readVarint());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };

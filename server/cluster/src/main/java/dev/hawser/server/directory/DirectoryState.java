@@ -9,10 +9,10 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * @param fencedThrough the highest birth among the ids fenced so far. It changes with every resolve, and matters only
  *     to new groups, so it is kept out of the versions that every server copies and saves.
  */
-public record DirectoryState(Directory directory, long fencedThrough, Orders orders) {
+public record DirectoryState(Directory directory, long fencedThrough, Orders orders, Chronicle chronicle) {
     /** Makes a state that remembers none of the orders that led to the directory. */
     public DirectoryState(Directory directory, long fencedThrough) {
-        this(directory, fencedThrough, Orders.after(directory.version()));
+        this(directory, fencedThrough, Orders.after(directory.version()), Chronicle.NONE);
     }
 
     /** Returns a time that some server's clock has reached, and that no clock should be below after a restart. */
@@ -25,7 +25,7 @@ public record DirectoryState(Directory directory, long fencedThrough, Orders ord
     }
 
     DirectoryState with(Directory next) {
-        return new DirectoryState(next, fencedThrough, orders);
+        return new DirectoryState(next, fencedThrough, orders, chronicle);
     }
 
     DirectoryState with(Layout next) {
@@ -39,9 +39,17 @@ public record DirectoryState(Directory directory, long fencedThrough, Orders ord
     public void write(ByteWriter out) {
         directory.write(out);
         orders.write(out.writeVarint(fencedThrough));
+        // The states of format 8 end here.
+        if (!chronicle.equals(Chronicle.NONE)) {
+            chronicle.write(out);
+        }
     }
 
     public static DirectoryState read(ByteReader in) {
-        return new DirectoryState(Directory.read(in), in.readVarint(), Orders.read(in));
+        return new DirectoryState(
+                Directory.read(in),
+                in.readVarint(),
+                Orders.read(in),
+                in.hasMore() ? Chronicle.read(in) : Chronicle.NONE);
     }
 }

@@ -4,6 +4,18 @@ package dev.hawser.server.directory;
 public final class NamePatterns {
     private NamePatterns() {}
 
+    /** Tells whether some name could match both. */
+    public static boolean overlap(String one, String other) {
+        if (!one.contains("*") || !other.contains("*")) {
+            return matches(one, other) || matches(other, one);
+        }
+        // The stars can take all the middle pieces of both, so only the ends must agree.
+        int start = Math.min(one.indexOf('*'), other.indexOf('*'));
+        int end = Math.min(one.length() - one.lastIndexOf('*'), other.length() - other.lastIndexOf('*')) - 1;
+        return one.regionMatches(0, other, 0, start)
+                && one.regionMatches(one.length() - end, other, other.length() - end, end);
+    }
+
     public static boolean matches(String pattern, String name) {
         String[] pieces = pattern.split("\\*", -1);
         if (pieces.length == 1) {

@@ -125,7 +125,11 @@ public final class OfflineDirectory implements SealedLog.Player {
                 new Indexes(
                         Math.max(startTime, before.indexes().orderedAt()),
                         before.indexes().all()));
-        return new DirectoryState(directory, closedShares == null ? old.fencedThrough() : startTime, old.orders());
+        return new DirectoryState(
+                directory,
+                closedShares == null ? old.fencedThrough() : startTime,
+                old.orders(),
+                closedShares == null ? old.chronicle() : Chronicle.NONE);
     }
 
     /** Returns the one chunk of a state's checkpoint. */
@@ -135,10 +139,26 @@ public final class OfflineDirectory implements SealedLog.Player {
         return out.toArray();
     }
 
-    /** The old places are kept if they can all be, as the groups are known to fit into the heaps there. */
+    /**
+     * The old places are kept if they can all be, as the groups are known to fit into the heaps there. Each server keeps its standing, so a
+     * drain or a removal goes on.
+     */
     private static Layout layout(Layout old, Founding founding, IntFunction<Position> watermarks) {
-        Layout layout = Layout.founded(founding);
-        List<Integer> stores = layout.activeStores();
+        List<ServerEntry> servers = founding.members().stream()
+                .map(member -> new ServerEntry(member, old.standingAfterRecovery(member.id())))
+                .toList();
+        List<Member> active = servers.stream()
+                .filter(ServerEntry::takesReplicas)
+                .map(ServerEntry::member)
+                .toList();
+        Layout layout = Layout.founded(
+                active.size() < founding.replicas()
+                        ? founding
+                        : new Founding(founding.cluster(), active, founding.replicas(), founding.groups()));
+        List<Integer> stores = founding.members().stream()
+                .filter(Member::store)
+                .map(Member::id)
+                .toList();
         boolean keepsPlaces = old.replicas() == layout.replicas()
                 && old.groups().stream().allMatch(group -> stores.containsAll(group.wanted()));
         for (GroupEntry group : old.groups()) {
@@ -154,8 +174,14 @@ public final class OfflineDirectory implements SealedLog.Player {
             layout = layout.with(GroupEntry.founded(group.number(), founders, group.bornAfter(), group.addedIn(), false)
                     .settled(watermarks.apply(group.number())));
         }
+        for (ServerEntry server : old.servers()) {
+            layout = old.isRemoved(server.id()) ? layout.with(server) : layout;
+        }
+        for (ServerEntry server : servers) {
+            layout = layout.with(server);
+        }
         // A merge goes on from its first step, since a loss may have left a share in a group that had given it up.
         return layout.with(old.merges().in(old.merges().isUnderWay() ? Merges.Phase.MOVING_SHARES : Merges.Phase.NONE))
-                .with(StoreSet.first(old.groupCount() > 1 ? stores : List.of()));
+                .with(StoreSet.first(old.groupCount() > 1 ? layout.wantedStores() : List.of()));
     }
 }

@@ -44,11 +44,11 @@ public record Revocations(List<Revocation> all) {
         return new Revocations(next);
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         out.writeList(all, Revocation::write);
     }
 
-    static Revocations read(ByteReader in) {
+    public static Revocations read(ByteReader in) {
         return new Revocations(in.readList(Revocation::read));
     }
 }

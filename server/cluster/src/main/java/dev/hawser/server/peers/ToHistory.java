@@ -100,12 +100,22 @@ public sealed interface ToHistory extends Message {
      *
      * @param last whatever reaches the group from now on gets a later time
      * @param highest no commit or proposal of the group has a later time so far
+     * @param timeOfDayMicros the leader's, by which it had stamped no commit above the highest time. It is 0 before version 9
      */
-    record Consumers(long request, long last, long highest, List<ConsumerEntry> consumers) implements ToHistory {
+    record Consumers(long request, long last, long highest, List<ConsumerEntry> consumers, long timeOfDayMicros)
+            implements ToHistory {
+        public static final int FIRST_VERSION_WITH_TIME_OF_DAY = 9;
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(6).writeLong(request).writeVarint(last).writeVarint(highest);
+            out.writeByte(timeOfDayMicros == 0 ? 6 : 160)
+                    .writeLong(request)
+                    .writeVarint(last)
+                    .writeVarint(highest);
             out.writeList(consumers, ConsumerEntry::write);
+            if (timeOfDayMicros != 0) {
+                out.writeSigned(timeOfDayMicros);
+            }
         }
     }
 
@@ -176,7 +186,13 @@ public sealed interface ToHistory extends Message {
                         in.readVarint(),
                         in.readList(Hit::read));
             case 5 -> new Blocks(in.readLong(), in.readSlice());
-            case 6 -> new Consumers(in.readLong(), in.readVarint(), in.readVarint(), in.readList(ConsumerEntry::read));
+            case 6, 160 ->
+                new Consumers(
+                        in.readLong(),
+                        in.readVarint(),
+                        in.readVarint(),
+                        in.readList(ConsumerEntry::read),
+                        kind == 6 ? 0 : in.readSigned());
             case 20 -> new FindTime(in.readInt(), in.readLong(), in.readInt(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message about the history: " + kind);
         };

@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
@@ -117,6 +118,14 @@ public sealed interface ToServer extends Message {
                 refusal.write(out);
             }
             out.writeSlice(update);
+        }
+    }
+
+    /** Answers the directory's command {@code ReadChronicle}, in place of {@link Decided}. */
+    record Chronicled(long request, Chronicle chronicle) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            chronicle.write(out.writeByte(160).writeLong(request));
         }
     }
 
@@ -387,6 +396,7 @@ public sealed interface ToServer extends Message {
             case 150 -> new AskSilences(in.readInt(), in.readLong(), in.readList(HolderSilence::read));
             case 3 -> new AskDirectory(in.readVarint());
             case 4 -> new DirectoryUpdate(in.readSlice());
+            case 160 -> new Chronicled(in.readLong(), Chronicle.read(in));
             case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
             case 6 -> new AskReport(in.readLong());
             case 7 -> new Report(in.readLong(), in.readString());

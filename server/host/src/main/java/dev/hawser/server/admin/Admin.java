@@ -3,6 +3,7 @@ package dev.hawser.server.admin;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
@@ -59,6 +60,11 @@ public final class Admin {
     }
 
     private Runnable parse(String command, String arguments, Call call) {
+        if (command.equals("restore-step")) {
+            RestoreStep step = Json.read(arguments, RestoreStep.class);
+            Runnable order = parse(step.command(), step.arguments(), call);
+            return () -> duringRestore(step, order, call);
+        }
         if (command.equals("revoke")) {
             Revocation revocation = Json.read(arguments, Revocation.class);
             Refusal.unless(revocation.kind() != null && revocation.value() != null, "say what to revoke");
@@ -82,6 +88,21 @@ public final class Admin {
         }
         Order order = Json.read(arguments, Order.class);
         return () -> dispatch(command, order, call);
+    }
+
+    /**
+     * The order's ticket was drawn before this reads the directory. So if another order ends the restore or drops an index after the reading,
+     * the ticket lapses, and the order comes here again.
+     */
+    private void duringRestore(RestoreStep step, Runnable order, Call call) {
+        control.client().refresh(call.answer.after(latest -> {
+            String obstacle = step.obstacleIn(latest);
+            if (obstacle == null) {
+                refusing(call.answer, order);
+            } else {
+                submit(new Command.Refuse(new Problem(Problem.Code.INVALID, obstacle)), "done", call);
+            }
+        }));
     }
 
     /** A revocation outlasts its token by a day, as each server judges an expiry by its own clock. */
@@ -157,6 +178,13 @@ public final class Admin {
                                 latest -> answer.accept(new IndexDefinition.Listing(latest.indexes().all().stream()
                                         .map(IndexDefinition::of)
                                         .toList()))));
+            case "chronicle" -> {
+                if (directory.releases().version() < Chronicle.FIRST_VERSION) {
+                    answer.accept(Chronicle.NONE);
+                } else {
+                    control.client().readChronicle(Math.max(0, order.time()), answer.after(answer::accept));
+                }
+            }
             case "move" -> move(order, call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
             case "stop-read-only" -> setReadOnly(false, "the cluster takes writes", call);
@@ -174,13 +202,11 @@ public final class Admin {
             case "reopen" -> submit(new Command.OpenClosedShares(), "all shares are open", call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
-                control.client()
-                        .refresh(answer.after(latest -> refusing(answer, () -> {
-                            Refusal.unless(
-                                    latest.provenance().isRestoring(order.backup()),
-                                    "the cluster has been restored by another run, and is open");
-                            answer.accept(new Order.Done("restoring", latest.version()));
-                        })));
+                duringRestore(
+                        new RestoreStep(order.backup(), 0, command, "{}"),
+                        () -> answer.accept(
+                                new Order.Done("restoring", control.copy().version())),
+                        call);
             case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", call);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }

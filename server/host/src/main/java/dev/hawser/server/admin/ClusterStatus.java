@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster's id, in hexadecimal
  * @param version the version in which the servers write
  * @param awaitingUpgrade during an upgrade, the servers that still have the old release
+ * @param lastLossTime the cluster time at which it was restored, or last recovered with a loss, or else 0
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
  * @param merge null unless the groups are being merged
@@ -29,6 +30,7 @@ public record ClusterStatus(
         int replicas,
         int shares,
         Provenance.Phase phase,
+        long lastLossTime,
         ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,

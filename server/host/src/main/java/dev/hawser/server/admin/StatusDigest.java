@@ -85,6 +85,7 @@ final class StatusDigest {
                 layout.replicas(),
                 directory.shares().count(),
                 directory.provenance().phase(),
+                directory.provenance().outcomesFrom(),
                 readOnly(),
                 problems(),
                 isSettled(),

@@ -271,11 +271,13 @@ public final class SimulatedServer {
         private final Disk mounted;
         private final Versions release = versions;
         private final long meantFor = cluster.id();
+        private final boolean startedEmpty;
 
         ServerWorld(SimulatedProcess owner, Mesh mesh, Disk mounted) {
             this.owner = owner;
             this.mesh = mesh;
             this.mounted = mounted;
+            startedEmpty = disk.bytesIn("") == 0;
         }
 
         @Override
@@ -309,7 +311,10 @@ public final class SimulatedServer {
 
         @Override
         public void joinCluster(long id) {
-            Violation.require(id == 0 || id == meantFor, () -> host() + " joined cluster " + id);
+            // A server that has never had a cluster joins the one that its seeds offer, though that was recovered since
+            // its start.
+            boolean isNewcomer = startedEmpty && id == cluster.id();
+            Violation.require(id == 0 || id == meantFor || isNewcomer, () -> host() + " joined cluster " + id);
             cluster.meshes().noteCluster(id(), id);
         }
 

@@ -12,7 +12,9 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.recovery.Losses;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code hawser recover} makes of the folders that it is given. */
@@ -386,6 +389,47 @@ class RecoverTest {
         story.passMillis(10_000);
 
         story.append(client, story.newLists(story.shares));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"drain, 0", "drain, 30", "remove, 0"})
+    void aDrainOrARemovalGoesOnAfterARecovery(String command, int seconds) {
+        var story = new Scenario(3, 4, 3);
+        story.passMillis(6_000);
+        new Operator(story).order(command, Order.forServer(4));
+        story.passMillis(1_000L * seconds);
+
+        assertThat(recover(story, 1, 2, 3, 4).losses().isEmpty()).isTrue();
+        story.passMillis(40_000);
+
+        Layout layout = Objects.requireNonNull(story.gateway().catalog().layout());
+        assertThat(Objects.requireNonNull(layout.server(4)).standing())
+                .isEqualTo(command.equals("drain") ? Standing.DRAINING : Standing.REMOVED);
+        assertThat(layout.replicasOn(4)).isZero();
+        assertThat(layout.storeSet().members()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void anEmptyServerThatWasStartedBeforeARecoveryJoinsTheNewClusterAsANewcomer() {
+        var story = new Scenario(3, 4, 1);
+        SimulatedClient client = story.connect();
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(client, lists);
+        SimulatedServer emptied = story.cluster.server(4);
+        List<SimulatedServer> others = story.cluster.servers().stream()
+                .filter(server -> !server.equals(emptied))
+                .toList();
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        others.forEach(recovery::seal);
+        emptied.swapDisk(new SimulatedDisk(new Dice(1)));
+        emptied.start();
+
+        recovery.install(Objects.requireNonNull(recovery.build()), others);
+        story.passMillis(60_000);
+
+        assertThat(story.gateway().catalog().servers()).contains(4);
+        story.append(client, lists);
+        assertThat(story.length(client, lists.get(0))).isEqualTo(2);
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
@@ -56,10 +57,21 @@ public final class DirectoryClient {
         this.copy = copy;
     }
 
-    private record Pending(Command command, int bytes, long deadlineMicros, Answer<Directory> answer) {}
+    private record Pending(Command command, int bytes, long deadlineMicros, Answer<ToServer> answer) {}
 
     /** Submits a command. After a failure as unavailable, it may or may not take effect. */
     public void submit(Command command, Answer<Directory> answer) {
+        ask(command, answer.after(decided -> answer.accept(Objects.requireNonNull(copy.latest()))));
+    }
+
+    /** Answers with what the chronicle has after a cluster time. The cluster's version must have one. */
+    public void readChronicle(long after, Answer<Chronicle> answer) {
+        ask(
+                new Command.ReadChronicle(after),
+                answer.after(reply -> answer.accept(((ToServer.Chronicled) reply).chronicle())));
+    }
+
+    private void ask(Command command, Answer<ToServer> answer) {
         byte[] encoded = command.encode();
         try {
             // Commands carry what operators and processes have sent, and one that a replica cannot read would halt it.
@@ -145,12 +157,18 @@ public final class DirectoryClient {
         if (decided.update().length() > 0) {
             copy.offer(from, decided.update());
         }
-        Answer<Directory> answer = finish(decided.request());
+        Answer<ToServer> answer = finish(decided.request());
         Problem refusal = copy.fork() != null ? copy.fork() : decided.refusal();
         if (refusal != null) {
             answer.fail(refusal);
         } else {
-            answer.accept(Objects.requireNonNull(copy.latest()));
+            answer.accept(decided);
+        }
+    }
+
+    public void onChronicled(ToServer.Chronicled reply) {
+        if (pending.containsKey(reply.request())) {
+            finish(reply.request()).accept(reply);
         }
     }
 
@@ -187,7 +205,7 @@ public final class DirectoryClient {
         Problem fork = copy.fork();
         if (fork != null) {
             // The answer never comes within the call that submits.
-            Answer<Directory> answer = finish(number);
+            Answer<ToServer> answer = finish(number);
             loop.execute(() -> answer.fail(fork));
             return;
         }
@@ -207,7 +225,7 @@ public final class DirectoryClient {
         loop.schedule(silence.repeatMicros(), () -> send(number, false));
     }
 
-    private Answer<Directory> finish(long number) {
+    private Answer<ToServer> finish(long number) {
         Pending finished = Objects.requireNonNull(pending.remove(number));
         pendingBytes -= finished.bytes();
         return finished.answer();

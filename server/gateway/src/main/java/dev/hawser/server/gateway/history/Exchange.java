@@ -5,6 +5,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
@@ -31,6 +32,11 @@ public final class Exchange {
         boolean take(int server, ToHistory answer);
 
         void giveUp();
+
+        /** Tells whether no answer can come any more. */
+        default boolean isFutile() {
+            return false;
+        }
     }
 
     final Routes routes;
@@ -60,7 +66,7 @@ public final class Exchange {
         }
 
         void ask() {
-            if (routes.loop().nowMicros() >= deadlineMicros) {
+            if (routes.loop().nowMicros() >= deadlineMicros || (timer != null && question.isFutile())) {
                 end();
                 question.giveUp();
                 return;
@@ -125,6 +131,12 @@ public final class Exchange {
             @Override
             public void giveUp() {
                 answer.fail(Routes.unavailable(group));
+            }
+
+            @Override
+            public boolean isFutile() {
+                Layout layout = catalog.layout();
+                return layout != null && layout.isRetired(group);
             }
         });
     }

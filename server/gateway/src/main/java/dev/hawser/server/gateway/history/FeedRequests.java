@@ -200,7 +200,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
     }
 
     private void listShares(ToGateway.AskPresent ask) {
-        // The answer must cover every commit that was confirmed by this time of day.
+        // This stands in for the clock of a leader that tells none, during an upgrade.
         long timeOfDayMicros = exchange.routes.loop().wallMicros();
         // It is read first, so the list is at least as new. It is never 0, which stands for no known version.
         long version = exchange.catalog.risingVersion() + 1;
@@ -231,7 +231,11 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                                 .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))
                                 .map(share -> new ListedShare(share.id(), share.name(), share.generation()))
                                 .toList(),
-                        timeOfDayMicros))));
+                        all.stream()
+                                .mapToLong(
+                                        told -> told.timeOfDayMicros() == 0 ? timeOfDayMicros : told.timeOfDayMicros())
+                                .min()
+                                .orElseThrow()))));
     }
 
     private boolean mayUse(ConsumerEntry consumer) {

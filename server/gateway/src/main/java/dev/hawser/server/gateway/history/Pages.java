@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  */
 final class Pages {
     private static final String ADVICE =
-            "Its volumes may have been rolled back, or a recovery has lost commits. Copy the shares afresh, or seek to an earlier position";
+            "Its volumes may have been rolled back, or a recovery has lost commits. " + HistoryPosition.ADVICE_IF_LOST;
 
     static final String IN_THE_FUTURE = "the position lies in this cluster's future. " + ADVICE;
 

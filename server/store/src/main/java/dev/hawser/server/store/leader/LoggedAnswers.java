@@ -82,6 +82,10 @@ final class LoggedAnswers {
 
     void tellConsumers(int server, ToGroup.AskConsumers ask) {
         if (!batcher.isFull()) {
+            long timeOfDayMicros =
+                    context.roster().clusterVersion() < ToHistory.Consumers.FIRST_VERSION_WITH_TIME_OF_DAY
+                            ? 0
+                            : context.loop().wallMicros();
             batcher.log(
                     ask.change() == null ? null : new Command.ChangeConsumer(ask.change()),
                     Haste.NEXT,
@@ -92,7 +96,8 @@ final class LoggedAnswers {
                                             ask.request(),
                                             state.last(),
                                             state.highestTime(),
-                                            state.consumers().named(ask.name()))));
+                                            state.consumers().named(ask.name()),
+                                            timeOfDayMicros)));
         }
     }
 

@@ -1,0 +1,66 @@
+package dev.hawser.cli.backup;
+
+import dev.hawser.cli.common.Futures;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.Increment;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Adds to the increments of one log what only the directory knows: the indexes, the revocations and the chronicle. */
+final class DirectoryWatch {
+    /** Commits go on while the directory is down, so their backup must not wait for it. */
+    private static final long PATIENCE_MILLIS = 500;
+
+    private final HawserClient hawser;
+    private long version;
+    private @Nullable Revocations revocations;
+    private long chronicledThrough;
+    private @Nullable CompletableFuture<Chronicle> asked;
+
+    DirectoryWatch(HawserClient hawser) {
+        this.hawser = hawser;
+    }
+
+    /** Takes an increment, and the version of the directory as of its end. */
+    LoggedIncrement complete(Increment increment, long reachedVersion) {
+        boolean hasChanged = reachedVersion != version;
+        version = reachedVersion;
+        List<IndexDefinition> indexes = hasChanged ? Copies.indexesIn(hawser) : List.of();
+        Revocations revoked = hasChanged ? changedRevocations() : null;
+        boolean isChronicleDue = increment.wholeAtMicros() != 0
+                || chronicledThrough < increment.through().time();
+        return new LoggedIncrement(
+                increment, hasChanged, indexes, revoked, isChronicleDue ? nextChronicle() : Chronicle.NONE);
+    }
+
+    private @Nullable Revocations changedRevocations() {
+        Revocations before = revocations;
+        revocations = Copies.revocationsIn(hawser);
+        return revocations.equals(before) ? null : revocations;
+    }
+
+    /** What fails or comes late is made up for with a later increment. */
+    private Chronicle nextChronicle() {
+        CompletableFuture<Chronicle> answer = asked;
+        if (answer == null) {
+            answer = hawser.adminAsync("chronicle", Json.write(Order.forTime(chronicledThrough)))
+                    .handle((json, failure) -> failure == null ? Json.read(json, Chronicle.class) : Chronicle.NONE);
+            Futures.await(answer.copy().completeOnTimeout(Chronicle.NONE, PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
+        }
+        if (!answer.isDone()) {
+            asked = answer;
+            return Chronicle.NONE;
+        }
+        asked = null;
+        Chronicle part = Futures.await(answer);
+        chronicledThrough = Math.max(chronicledThrough, part.through().time());
+        return part;
+    }
+}
