@@ -115,6 +115,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [directory](directory.md) | Who knows where groups and shares are, and how do replicas move? |
 | [versions](versions.md) | How do we know that a format has changed? |
 | [backup](backup.md) | How is one cut taken across all groups under load? |
+| [chronicle](chronicle.md) | How does a restored moment get just its indexes and empty shares? |
 | [last-backup](last-backup.md) | How does a backup before a move leave nothing behind? |
 | [offline-recovery](offline-recovery.md) | How is a new cluster founded from the folders that survive? |
 | [saved-folders](saved-folders.md) | How does every build show that it opens what earlier ones stored? |

@@ -19,4 +19,6 @@ Reports: two trials on real processes. Harm: broken promise. State: partly fixed
 
 **Test.** `RecoverTest.aTornCommitThatItsPartnerHasForgottenIsNamedAndBothItsSharesAreClosed`. The simulation's `LossCheck` demands that no part of any torn commit is served. It allows an unnamed one only if the report says that some are forgotten, which it now does only for a checkpoint that rests on a lost word, or a group that went on after its loss.
 
-**For users.** When `hawser recover` has to accept a loss in a cluster with several groups, it closes every share that may have or lack a part of a torn commit. Its report names those commits only as far back as the logs reach, and not those of shares that have moved since. The `hawser history` command at the end of the report lists them too, among whole commits, once the new cluster runs.
+`RecoverTest.aTornCommitThatWasForgottenBeforeACheckpointIsNamed` is expected to fail.
+
+**For users.** A recovery with a loss closes every share that a torn commit may touch, but its report names only some of those commits.

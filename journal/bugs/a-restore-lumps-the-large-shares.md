@@ -30,8 +30,10 @@ The tests are in `LargeSharesTest`, of which three fail without the search, and 
 
 **Fourth fix.** Shares below 1 MB or a hundredth of the backup were spread by their number, whatever the heaps were. Runs of them are now planned like large shares, if that relieves the fullest server by a tenth, or by 2% where it would be nearly full. `LargeSharesTest.manySmallSharesAreSpreadByTheHeapsOfUnequalStores` failed before. Each share that moves takes an order of its own.
 
-**What remains.** Nothing, if the new cluster has one data group, as there is then no choice. With several, a cluster within a few hundredths of its limit may not fit, as the search is not exact and nothing is moved for a gain of under 2%. To mend that, a backup would have to record the old places, and shares be created there.
+**Fifth fix.** Where a server would be nearly full, shares move for any gain, and no longer only for 2%. The test is `LargeSharesTest.nearlyFullStoresAreEvenedOutForAnyGain`.
+
+**What remains.** Nothing, if the new cluster has one data group, as there is then no choice. With several, a cluster within about a hundredth of its limit may not fit, as the search is not exact. To mend that, a backup would have to record the old places of shares and replicas, and the restore would have to move both. `LargeSharesTest.sharesThatFilledThirtyStoresExactlyFitIntoThemAgain` is expected to fail.
 
 **Review.** A tester of the third fix read it, and restored seven shares of 14 to 28 MB and 30 small ones into three real stores with unequal heaps and one replica. One run had no fault, in one two restores ran at once (the second was refused when the first had finished), and in one the largest store was down for the first 8 s. Each left all three stores 29% full, and a new backup equalled the old one. Kills during the moves were not tried again.
 
-**For users.** With several data groups, a backup may not fit into servers of the same size if the old ones were within a few hundredths of full. If the restore says that they are full, give them more `memory`, and run it again.
+**For users.** With several data groups, a backup of servers that were within a hundredth of full may need more `memory` to restore.

@@ -106,7 +106,9 @@ class RecoverTest {
             assertThat(follower.isAlive()).as("the backup goes on").isTrue();
             moment = Instant.now();
             Thread.sleep(1_000);
-        } while (hawser("restore", "--check", folder.resolve(name), "--at", moment).exitStatus() != 0);
+        } while (hawser("restore", "--check", folder.resolve(name), "--at", moment)
+                        .exitStatus()
+                != 0);
     }
 
     private static void stop(Thread follower) throws InterruptedException {

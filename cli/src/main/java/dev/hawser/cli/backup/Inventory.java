@@ -34,7 +34,7 @@ final class Inventory {
     private final RestorePoint moment;
     private final long baseTime;
 
-    private long listedAt;
+    private Dating listedAt;
     private List<IndexDefinition> indexesBefore;
     private List<IndexDefinition> indexesAfter;
 
@@ -56,7 +56,7 @@ final class Inventory {
     Inventory(RestorePoint moment, Manifest base) {
         this.moment = moment;
         baseTime = base.time();
-        listedAt = baseTime;
+        listedAt = new Dating(baseTime, Micros.ofMillis(base.takenAt().toEpochMilli()));
         indexesBefore = base.indexes();
         indexesAfter = indexesBefore;
     }
@@ -75,17 +75,18 @@ final class Inventory {
     private void takeLists(LoggedIncrement logged) {
         Increment increment = logged.increment();
         long time = increment.through().wholeTime();
+        var date = new Dating(time, increment.wholeAtMicros());
         boolean isListed = increment.wholeAtMicros() != 0;
         indexesAfter = logged.listsIndexes() ? logged.indexes() : indexesAfter;
         if (time <= moment.time()) {
             indexesBefore = indexesAfter;
-            listedAt = isListed ? time : listedAt;
+            listedAt = isListed ? date : listedAt;
             return;
         }
         increment.shares().forEach(share -> sharesAfter.put(share.id(), share));
         goneAfter.addAll(increment.gone());
         areOthersGone |= increment.listsAll();
-        if (isListed && !moment.follows(new Dating(time, increment.wholeAtMicros()))) {
+        if (isListed && !moment.follows(date)) {
             listedAgainAt = time;
         }
     }
@@ -93,7 +94,7 @@ final class Inventory {
     private void takeChronicle(Chronicle part) {
         Dating reached = chronicledThrough == null ? part.after() : chronicledThrough;
         if (part.after().time() > reached.time()) {
-            if (!moment.follows(new Dating(reached.time() + 1, reached.timeOfDayMicros() + 1))) {
+            if (!isBeforeTheMoment(reached)) {
                 return;
             }
             // The hole may have undone any of them.
@@ -140,7 +141,7 @@ final class Inventory {
     List<String> sharesInDoubt(Spool spool, Predicate<String> isWanted) {
         if (isListedJustThen()) {
             return List.of();
-        } else if (holeEndTime > listedAt) {
+        } else if (holeEndTime > listedAt.time()) {
             return List.of("some shares or indexes");
         }
         Set<ListedShare> held = new HashSet<>(spool.shares());
@@ -169,7 +170,11 @@ final class Inventory {
     }
 
     private boolean isListedJustThen() {
-        return !moment.isTimeOfDay() && listedAt == moment.time();
+        return moment.follows(listedAt) && !isBeforeTheMoment(listedAt);
+    }
+
+    private boolean isBeforeTheMoment(Dating date) {
+        return moment.follows(new Dating(date.time() + 1, date.timeOfDayMicros() + 1));
     }
 
     private Map<Integer, Event> eventsByShare(boolean comes) {

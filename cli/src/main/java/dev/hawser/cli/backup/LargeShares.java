@@ -19,7 +19,7 @@ final class LargeShares {
 
     private static final int MOST_SHARES = 100;
 
-    /** Nothing is moved unless that leaves the fullest server with less than this part of what it would have had. */
+    /** Nothing is moved unless that leaves the fullest server with less than this part of what it would have had, or that would be nearly full. */
     private static final double WORTHWHILE = 0.98;
 
     /** Small shares may be many thousands, so they are moved only for a greater gain, unless a heap would be nearly full. */
@@ -87,14 +87,18 @@ final class LargeShares {
         if (bytesOf(small) >= LEAST_BYTES) {
             units.addAll(runsOf(small, bytesOfAll));
             List<Placed> finer = plan(units, List.of());
-            boolean isTight = 100 * fullest(planned) >= Heap.WARN_PERCENT;
-            planned =
-                    fullest(finer) < (isTight ? WORTHWHILE : WORTHWHILE_FOR_SMALL) * fullest(planned) ? finer : planned;
+            planned = isBetter(finer, planned, WORTHWHILE_FOR_SMALL) ? finer : planned;
         }
         Set<Placed> inPlace = Set.copyOf(shares);
-        return fullest(planned) < WORTHWHILE * fullest(shares)
+        return isBetter(planned, shares, WORTHWHILE)
                 ? planned.stream().filter(share -> !inPlace.contains(share)).toList()
                 : List.of();
+    }
+
+    /** Where a heap would be nearly full, any gain may decide whether the backup fits. */
+    private boolean isBetter(List<Placed> plan, List<Placed> other, double worthwhile) {
+        boolean isTight = 100 * fullest(other) >= Heap.WARN_PERCENT;
+        return fullest(plan) < (isTight ? 1 : worthwhile) * fullest(other);
     }
 
     /** Joins neighbours until they are large together. */

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeSharesTest {
     @Test
@@ -92,6 +94,32 @@ class LargeSharesTest {
                 .toList();
 
         assertThat(fullest(cluster, afterMoves(cluster, dealtInTurn))).isLessThan(55 << 20);
+    }
+
+    @Test
+    void nearlyFullStoresAreEvenedOutForAnyGain() {
+        ClusterStatus cluster = storesWithOwnGroups(1, 1);
+        List<Placed> shares =
+                List.of(share("a", 202), share("b", 202), new Placed("c", 200 << 20, 2), new Placed("d", 200 << 20, 2));
+
+        assertThat(fullest(cluster, afterMoves(cluster, shares))).isEqualTo(402 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-restore-lumps-the-large-shares.md", withExceptions = AssertionError.class)
+    void sharesThatFilledThirtyStoresExactlyFitIntoThemAgain() {
+        var random = new Random(1);
+        ClusterStatus cluster =
+                storesWithOwnGroups(LongStream.generate(() -> 1).limit(30).toArray());
+        List<Placed> shares = new ArrayList<>();
+        for (int store = 0; store < 30; store++) {
+            long[] two = random.longs(2, 125 << 20, 138 << 20).toArray();
+            for (long bytes : List.of(two[0], two[1], (400 << 20) - two[0] - two[1])) {
+                shares.add(new Placed("yard/" + shares.size(), bytes, 1));
+            }
+        }
+
+        assertThat(fullest(cluster, afterMoves(cluster, shares))).isEqualTo(400 << 20);
     }
 
     private static double bestOfAllPlans(ClusterStatus cluster, List<Placed> shares, int next) {

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code hawser recover} makes of the folders that it is given. */
 class RecoverTest {
@@ -161,8 +162,17 @@ class RecoverTest {
     }
 
     @Test
-    void aTornCommitThatWasForgottenBeforeACheckpointIsAdmittedAndBothItsSharesAreClosed() {
+    @ExpectedToFail(
+            value = "journal/bugs/a-recovery-names-only-some-torn-commits.md",
+            withExceptions = AssertionError.class)
+    void aTornCommitThatWasForgottenBeforeACheckpointIsNamed() {
         var story = new Scenario(1, 2, 2);
+        tearAForgottenCommit(story);
+
+        assertThat(recover(story, 1, 2).losses().torn()).hasSize(1);
+    }
+
+    private static Outcome<?> tearAForgottenCommit(Scenario story) {
         SimulatedClient client = story.connect();
         story.passMillis(1_100);
         SimulatedServer second = story.leaderOf(story.shares.get(1));
@@ -178,6 +188,13 @@ class RecoverTest {
         }
         client.process().kill();
         second.swapDisk(snapshot);
+        return torn;
+    }
+
+    @Test
+    void aTornCommitThatWasForgottenBeforeACheckpointIsAdmittedAndBothItsSharesAreClosed() {
+        var story = new Scenario(1, 2, 2);
+        Outcome<?> torn = tearAForgottenCommit(story);
 
         Rebuild rebuild = recover(story, 1, 2);
         Losses losses = rebuild.losses();
