@@ -4,6 +4,7 @@ import { describe, expect, test } from 'vitest';
 import {
   Decimal,
   Duration,
+  follow,
   Instant,
   MappingError,
   Opaque,
@@ -256,6 +257,17 @@ describe('without a shape', () => {
     const copy = (tx: Transaction) => ({ number: (boxes.get(tx, 'a') as { number: string }).number, kg: 2, at: 5 });
 
     expect(() => local.run((tx) => local.share.map('plan').put(tx, 'noted', copy(tx)))).toThrow("'hazard'");
+  });
+
+  // journal/bugs/follow-escapes-the-check-of-copies.md
+  test('so is a copy of what a reference leads to, unless a shape knows the field', () => {
+    const { local, boxes } = storing({ a: explosive(light) });
+    const copy = (shape?: Shape<unknown>) =>
+      local.run((tx) => boxes.put(tx, 'b', { kg: (follow(tx, boxes.ref('a'), shape) as typeof light).kg }));
+
+    expect(() => copy()).toThrow("'hazard'");
+    expect(() => copy({ kg: 'number' })).toThrow("'hazard'");
+    expect(() => copy({ kg: 'number', hazard: 'string' })).not.toThrow();
   });
 
   // journal/bugs/a-typescript-copy-lacks-unknown-fields.md

@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { Decimal, type Hawser, Instant, Opaque, type Share, type Transaction } from '../src/index.js';
+import { Decimal, field, type Hawser, Instant, Opaque, type Share, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 // An old program makes each write, and each pair of writes, on what a newer one has stored.
@@ -22,6 +22,7 @@ const WRITES: Record<string, (tx: Transaction, to: ReturnType<typeof collections
   json: (tx, { calls }) => calls.put(tx, 'm', BY_JSON),
   jsonToNewKey: (tx, { calls }) => calls.put(tx, 'z', BY_JSON),
   update: (tx, { shaped }) => shaped.update(tx, 'm', { set: { fee: 0.25 } }),
+  compute: (tx, { shaped }) => shaped.update(tx, 'm', { set: { fee: field('lifts').orElse(0.25) } }),
   updateByJson: (tx, { calls }) => calls.update(tx, 'm', { set: { eta: BY_JSON.eta } }),
   overwrite: (tx, { shaped }) => shaped.overwrite(tx, 'm', { fee: 1.5 }),
   delete: (tx, { calls }) => calls.delete(tx, 'm'),

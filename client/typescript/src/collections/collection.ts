@@ -177,6 +177,9 @@ export abstract class SharedCollection extends Handle {
       writer.write({ kind: 'patchIfPresent', key, object: patch });
     } else {
       const program = explaining(this.share, key, () => new Program(code, this.layout));
+      // The leader checks the type only of a field that it loads.
+      const computed = namesIn(update.set ?? {}).filter((name) => program.names.includes(name));
+      if (this.layout && computed.length > 0) tx.edits.remove(this.#siteOf(tx, key), writer, 'removed', computed);
       new ComputedUpdate(writer, key, this.layout, program, this.#patchFor(tx, key, set)).write(
         onlyIf,
         tx.results.count,

@@ -5,7 +5,7 @@ import type { Key } from '../kernel/keys.js';
 import { type Entry, get } from '../kernel/tree.js';
 import { requireNumbers } from '../kernel/writer.js';
 import type { Transaction } from '../transaction/draft.js';
-import { checkedKey, describeKey, type KeyCodec } from '../values/collection-keys.js';
+import { checkedKey, describeKey, type KeyCodec, splitKey } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
 import { type Layout, layoutOf, type Shape } from '../values/shape.js';
 import { Ref } from '../values/types.js';
@@ -212,10 +212,15 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 }
 
-/** Reads what a reference points to. Only a snapshot needs its share to be open. It never reaches a later share of the same name, but throws. */
-export function follow<T>(context: ReadContext, ref: Ref<T>): T | undefined {
-  const object = new ShareIdentity(ref.share, ref.generation, true)
-    .find((name, share) => context.reader(name, share))
-    .get(checkedKey(ref.key));
-  return object && decodeAt<T>(ref.share, ref.key, object);
+/**
+ * Reads what a reference points to. Only a snapshot needs its share to be open. It never reaches a later share of the same name, but throws.
+ *
+ * @param shape the target's type, as for `SharedMap.withShape`
+ */
+export function follow<T>(context: ReadContext, ref: Ref<T>, shape?: NoInfer<Shape<T>>): T | undefined {
+  const reader = new ShareIdentity(ref.share, ref.generation, true).find((name, share) => context.reader(name, share));
+  const [object, layout] = [reader.get(checkedKey(ref.key)), shape === undefined ? undefined : layoutOf(shape)];
+  if (object)
+    context.edits?.meet({ reader, collection: splitKey(ref.key)?.name ?? '', layout, key: ref.key }, object, 'read');
+  return object && decodeAt<T>(ref.share, ref.key, object, layout);
 }

@@ -59,6 +59,8 @@ export class Edits {
   /** The tags that are stored in fields of each label, each with a site that has it. */
   readonly #storedTags = new Map<string, Map<number, Site>>();
   #hasTypedValues = false;
+  /** A field that is set to an expression has no value here. */
+  #setsFields = false;
   readonly #written: WrittenRecord[] = [];
   readonly #values: [Site, Uint8Array][] = [];
   readonly #sampled = new Set<string>();
@@ -69,7 +71,7 @@ export class Edits {
 
   /** What a run that writes values would have looked at, if all its shares had been open. */
   get unseen(): readonly Need[] {
-    return this.#values.length > 0 ? this.#unseen : [];
+    return this.#values.length > 0 || this.#setsFields ? this.#unseen : [];
   }
 
   meet(site: Site, object: Uint8Array, meeting: Meeting): void {
@@ -87,6 +89,7 @@ export class Edits {
   ): Uint8Array | undefined {
     const partOf = (object: Uint8Array) =>
       names ? writeFields(new Map([...readFields(object)].filter(([name]) => names.includes(name)))) : object;
+    this.#setsFields ||= names !== undefined;
     const stored = writer.peek(site.key);
     if (stored) this.meet(site, partOf(stored), meeting);
     if (writer.isUnfetched?.(site.key)) {
@@ -118,6 +121,7 @@ export class Edits {
     const formsBefore = this.#formsMet;
     for (const need of this.#unseen.splice(0)) this.glimpses!.of(need)!.forEach(need.meet);
     try {
+      this.#examine();
       this.#check();
       return this.#formsMet === formsBefore;
     } catch {
