@@ -1,6 +1,6 @@
 # A commit under another process's id is refused while any group is down
 
-Reports: none. Harm: broken promise. State: a limit.
+Reports: K32. Harm: broken promise. State: open.
 
 **Found by** the tester who checked the promises.
 
@@ -21,3 +21,8 @@ the maker's own commits would then fail while that group, or half of the stores,
 
 **Review.** A tester read the change, and ran it in [the same runs as `resolve`](resolve-needs-the-directory.md). With only the directory down, all 75 adoptions of unused ids committed, and neither the maker nor a third process could use those ids in a group that was added afterwards.
 Ids that had committed were refused, also where that was in a new group which the gateway had not heard of, or in a cluster that a restore had replaced. No race of a maker, adopters and a `resolve` had two commits. Secured clusters and the TypeScript client were not run.
+
+**Review** of the argument. A second reviewer checked it, and it holds. It needs only that an id names no group, and that its maker may use it in any group without asking the others. An id that named its shares when it was made would escape it, but that is another interface.
+`anotherProcessCommitsUnderTheIdWhileAnotherDataGroupIsDown` states the promise, and is expected to fail.
+
+**For users.** While one of several data groups is down, a transaction under an id that another connection made is refused, even in healthy shares.

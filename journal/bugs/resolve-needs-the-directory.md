@@ -1,6 +1,6 @@
 # `resolve` says unknown while the directory is down
 
-Reports: none. Harm: broken promise. State: partly fixed.
+Reports: K31. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester who checked the promises.
 

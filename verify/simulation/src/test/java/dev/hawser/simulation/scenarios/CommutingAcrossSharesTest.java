@@ -2,14 +2,18 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Outcome;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many processes each change an object of their own, and in the same transaction one collection in another group. */
 class CommutingAcrossSharesTest {
@@ -75,6 +79,24 @@ class CommutingAcrossSharesTest {
         story.passMillis(2_000);
 
         assertThat(watcher.hawser().snapshot().time() - before).isLessThan(Micros.ofMillis(2_020));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/blind-writes-across-groups-abort-each-other.md",
+            withExceptions = AssertionError.class)
+    void appendsToAQueueInEachOfTwoGroupsNeverLose() {
+        var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(100));
+
+        var outcomes = crowd.all.stream()
+                .map(writer -> writer.client.hawser().runAsync(options, tx -> {
+                    writer.share("share0").queue("work", String.class).append(tx, "lift");
+                    writer.share("share1").queue("bills", String.class).append(tx, "lift");
+                }))
+                .toList();
+
+        assertThat(outcomes.stream().map(story::await))
+                .allMatch(outcome -> outcome instanceof Outcome.Committed<?> commit && commit.attempts() == 1);
     }
 
     private void startMoves(BiConsumer<Writer, Transaction> edit) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of two groups has three of six stores. The first half, which has the directory too, goes down or is cut off, and then neither half has a majority. */
 class HalfOfTheStoresTest {
@@ -63,6 +64,22 @@ class HalfOfTheStoresTest {
 
         start(second);
         assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/half-of-the-stores-stop-every-group.md",
+            withExceptions = AssertionError.class)
+    void aGroupThatHasLostNoReplicaCommits() {
+        loseFirstHalf();
+
+        Outcome<?> outcome = story.cluster.await(
+                onSecond.hawser()
+                        .runAsync(tx -> onSecond.share("share1").counter("n").add(tx, 1)),
+                Micros.ofSeconds(11),
+                "the call ends by its deadline");
+
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
     }
 
     /** The second group stays down, so the stores can learn the time only from each other. */

@@ -118,6 +118,14 @@ class IdsBesideALostGroupTest {
         assertThat(run(other)).isInstanceOf(Outcome.Refused.class);
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/adoption-needs-every-group.md", withExceptions = AssertionError.class)
+    void anotherProcessCommitsUnderTheIdWhileAnotherDataGroupIsDown() {
+        lose(3);
+
+        assertThat(run(other)).isInstanceOf(Outcome.Committed.class);
+    }
+
     /** For all that the gateway knows, the group is only cut off, and the minter has committed there. */
     @Test
     void anotherProcessIsRefusedWhileADataGroupIsDownAndWritesNothing() {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Indexes that the servers keep. Seeds have them too, with races and faults. */
 class IndexTest {
@@ -100,6 +101,21 @@ class IndexTest {
         assertThat(failureOf(client.hawser().adminAsync("move", "{\"share\":\"%s\",\"group\":1}".formatted(inSecond))))
                 .hasMessageContaining("unique index");
         assertThat(failureOf(client.hawser().adminAsync("merge", "{}"))).hasMessageContaining("unique index");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/two-unique-indexes-forbid-new-shares.md",
+            withExceptions = AssertionError.class)
+    void uniqueIndexesThatMayCoverOneShareAreNotGivenDifferentGroups() {
+        story.await(client.hawser()
+                .adminAsync(
+                        "create-index",
+                        Json.write(new IndexDefinition("seals", "share1/north/*", "slots", "seal", true))));
+
+        assertThat(failureOf(create("share1*", true))).hasMessageContaining("'seals'");
+
+        story.await(client.open(List.of("share1/north/1")));
     }
 
     @Test

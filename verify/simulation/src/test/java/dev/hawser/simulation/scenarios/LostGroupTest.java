@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group has no majority, and a process has one of its shares open beside a healthy one. */
 class LostGroupTest {
@@ -129,6 +130,23 @@ class LostGroupTest {
         assertThat(snapshot().unavailableShares()).containsExactly(LOST);
         bringBack.run();
         story.recoverAndJudge(client);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-lost-group-stops-work-on-unopened-shares.md",
+            withExceptions = AssertionError.class)
+    void orUntilItUsesAHealthyOneThatIsNotOpen() {
+        client.close(HEALTHY);
+        var lifts = story.await(client.findRemote(HEALTHY)).counter("lifts");
+        lose(LOST);
+        story.passMillis(12_000);
+
+        var outcome = client.hawser().runAsync(tx -> lifts.set(tx, lifts.get(tx) + 1));
+        story.passMillis(1_000);
+
+        assertThat(outcome)
+                .isCompletedWithValueMatching(ended -> ended instanceof Outcome.Committed<?> commit && commit.inView());
     }
 
     @Test

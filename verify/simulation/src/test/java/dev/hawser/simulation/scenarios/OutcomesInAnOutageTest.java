@@ -12,6 +12,7 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No id can be resolved while a group, the directory or every gateway is down. That time must not count against the time for which outcomes are kept. */
 class OutcomesInAnOutageTest {
@@ -40,6 +41,24 @@ class OutcomesInAnOutageTest {
 
         story.passMillis(25_000);
         assertThat(story.await(process.hawser().resolveAsync(id))).isInstanceOf(Resolution.Expired.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/outcomes-expire-while-a-disk-hangs.md", withExceptions = AssertionError.class)
+    void anIdResolvesOnceAHungDiskIsBack() {
+        var site = new Scenario(
+                Shapes.of(Shape.plain(1, 3, 2), 2, 500, story.cluster.shape().store()));
+        SimulatedClient asker = site.connect("share0");
+        TransactionId id = asker.hawser().newTransactionId();
+        site.passMillis(2_000);
+
+        site.cluster
+                .server(site.cluster.status().groups().get(2).leader())
+                .process()
+                .stall("disk-log", Micros.ofSeconds(40));
+        site.passMillis(46_000);
+
+        assertThat(site.await(asker.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
     }
 
     @Test

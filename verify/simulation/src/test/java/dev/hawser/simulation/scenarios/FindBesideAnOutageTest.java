@@ -1,0 +1,77 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An index covers {@code share0} in group 1 and {@code share1} in group 2, while something that it does not need is down. */
+class FindBesideAnOutageTest {
+    record Box(String number) {}
+
+    private final Scenario story = new Scenario(3, 3, 2);
+    private final SimulatedClient client = story.connect();
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/find-needs-the-directory.md", withExceptions = AssertionError.class)
+    void itAnswersWhileTheDirectoryIsDown() {
+        createIndex("share*");
+        story.await(put("X", "share0", "share1"));
+
+        story.cluster.silenceGroup(Directory.GROUP);
+        story.passMillis(3_000);
+
+        assertThat(find("X")).containsExactly("share0:slots/a", "share1:slots/a");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-waiting-delete-stops-every-find.md", withExceptions = AssertionError.class)
+    void itAnswersWhileADeletionWaitsForACommitInDoubt() {
+        createIndex("share0*");
+        story.await(client.open(List.of("share0-old")));
+        var operator = new Operator(story, client);
+        operator.order("move", Order.forMove("share0-old", 1));
+        operator.awaitStatus(status -> status.movingShares().isEmpty());
+        story.await(put("X", "share0", "share0-old"));
+        SimulatedClient reader = story.cluster.newClient(0);
+        story.loseBallotsOf("share1");
+        var inDoubt = put("Y", "share0-old", "share1");
+        story.passMillis(50);
+        story.cluster.silenceGroup(2);
+        story.passMillis(3_000);
+
+        var deleted = reader.hawser().deleteAsync("share0-old");
+        story.passMillis(2_000);
+
+        assertThat(List.of(inDoubt, deleted)).noneMatch(CompletableFuture::isDone);
+        assertThat(find("X")).containsExactly("share0:slots/a");
+    }
+
+    private void createIndex(String pattern) {
+        story.await(client.hawser()
+                .adminAsync(
+                        "create-index", Json.write(new IndexDefinition("numbers", pattern, "slots", "number", false))));
+    }
+
+    private CompletableFuture<?> put(String number, String... shares) {
+        return client.hawser().runAsync(tx -> {
+            for (String share : shares) {
+                client.share(share).map("slots", Box.class).overwrite(tx, "a", new Box(number));
+            }
+        });
+    }
+
+    private List<String> find(String number) {
+        var found = client.hawser().findAsync("numbers", number);
+        story.passMillis(2_000);
+        assertThat(found).isCompleted();
+        return found.join().stream().map(Object::toString).toList();
+    }
+}
