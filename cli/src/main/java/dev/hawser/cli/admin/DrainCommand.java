@@ -28,7 +28,10 @@ public final class DrainCommand extends ChangeCommand {
     boolean isFinished(ClusterStatus status) {
         return undo
                 || status.settled()
-                || server(status, id).map(server -> server.replicas() == 0).orElse(true);
+                || server(status, id)
+                        .map(server ->
+                                server.replicas() == 0 && !status.history().merging())
+                        .orElse(true);
     }
 
     @Override

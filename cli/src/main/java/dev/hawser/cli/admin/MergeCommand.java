@@ -23,7 +23,8 @@ public final class MergeCommand extends ChangeCommand {
 
     @Override
     boolean isFinished(ClusterStatus status) {
-        return status.merge() == null && (callOff || status.groups().size() == 2);
+        return status.merge() == null
+                && (callOff || (status.groups().size() == 2 && !status.history().merging()));
     }
 
     @Override

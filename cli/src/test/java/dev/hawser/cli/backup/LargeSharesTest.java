@@ -210,7 +210,7 @@ class LargeSharesTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                new HistoryStatus(List.of(), List.of()));
+                new HistoryStatus(List.of(), List.of(), false));
     }
 
     private static Placed share(String name, long megabytes) {

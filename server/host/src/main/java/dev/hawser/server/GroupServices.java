@@ -5,6 +5,7 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.group.DirectoryMachine;
@@ -113,8 +114,8 @@ record GroupServices(
         }
 
         @Override
-        public boolean awaitsHistory() {
-            return store.awaitsHistory();
+        public boolean awaitsHistory(Layout layout) {
+            return store.awaitsHistory(layout);
         }
 
         @Override

@@ -161,7 +161,6 @@ public final class Server {
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         catalog = new ServerCatalog(control, courier, clock, new Admin(control, chores, survey), deletions, heartbeats);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
-        storeChanges = new StoreChanges(control, courier);
         copy.onLearned(directory -> {
             clock.observe(directory.provenance().startTime());
             heap.noteDirectory(directory.shares().heapBytes());
@@ -181,6 +180,8 @@ public final class Server {
                         clock,
                         catalog)
                 : null;
+        storeChanges = new StoreChanges(
+                control, courier, history == null ? layout -> false : history.handoverOfMerges()::holdsUpMerge);
         host = self.store() ? openLogs(settings, world) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());

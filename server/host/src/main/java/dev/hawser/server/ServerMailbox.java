@@ -61,6 +61,8 @@ record ServerMailbox(
             keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
+        } else if (message instanceof ToServer.HistoryFull) {
+            paths.liveness().onHistoryFull();
         } else if (message instanceof ToServer.Ping ping) {
             roundTrips.onPing(from, ping);
         } else if (message instanceof ToServer.Pong pong) {

@@ -9,6 +9,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.SingleFlight;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +23,14 @@ final class StoreChanges {
 
     private final Control control;
     private final Courier courier;
+    private final Predicate<Layout> awaitsMergedHistory;
     private final SingleFlight submitting = new SingleFlight();
     private int version;
     private long microsInVersion;
     private @Nullable GroupPoll poll;
 
-    StoreChanges(Control control, Courier courier) {
+    StoreChanges(Control control, Courier courier, Predicate<Layout> awaitsMergedHistory) {
+        this.awaitsMergedHistory = awaitsMergedHistory;
         this.control = control;
         this.courier = courier;
     }
@@ -62,7 +65,12 @@ final class StoreChanges {
         // One group has members only for an order to grow, which is given the time that it may take.
         boolean awaitsGrowth =
                 next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
-        if (version == 0 || (!next.equals(layout.storeSet().members()) && !awaitsGrowth && areAllLed(layout))) {
+        // Only its place in the set keeps a store from being removed, once its groups are retired.
+        boolean letsSourceGo = layout.storeSet().members().stream()
+                .anyMatch(store -> next.isEmpty()
+                        || (!next.contains(store) && control.paths().liveness().isUp(store)));
+        boolean waits = (letsSourceGo && awaitsMergedHistory.test(layout)) || awaitsGrowth;
+        if (version == 0 || (!next.equals(layout.storeSet().members()) && !waits && areAllLed(layout))) {
             submit(new Command.ChangeStores(version, next));
         }
     }

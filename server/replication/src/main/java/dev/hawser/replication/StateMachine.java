@@ -1,5 +1,6 @@
 package dev.hawser.replication;
 
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Replica} keeps up to date. All methods are called on the replica's loop, unless they say otherwise. */
@@ -37,6 +38,14 @@ public interface StateMachine {
 
     /** Freezes the state cheaply. The checkpoint is then read on another loop while commands go on being applied. */
     Checkpoint checkpoint();
+
+    /**
+     * Hears that another replica's checkpoint is to replace the log, and starts to save whatever it has so far left to a replay. The result
+     * tells whether that is done.
+     */
+    default BooleanSupplier releaseLog() {
+        return () -> true;
+    }
 
     /** Starts building a state from a checkpoint, beside the current one. */
     Restore restore();

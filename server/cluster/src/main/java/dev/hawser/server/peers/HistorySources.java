@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistorySources {
     private HistorySources() {}
 
-    /** Returns the stores that are up: the group's followers, then its leader, and then the others, which may once have held it. */
+    /** Returns the stores in reach: the group's followers, then its leader, and then the others, which may once have held it. */
     public static List<Integer> of(int group, @Nullable Layout layout, Paths paths) {
         if (layout == null) {
             return List.of();
@@ -20,8 +20,9 @@ public final class HistorySources {
         List<Integer> holders = holdersOf(group, layout);
         Leaders.Leader leader = paths.leaders().leaderOf(group);
         return layout.members().stream()
-                .filter(server -> server.member().store() && paths.liveness().isUp(server.id()))
+                .filter(server -> server.member().store())
                 .map(ServerEntry::id)
+                .filter(store -> paths.liveness().isUp(store) || paths.hasWayRoundTo(store))
                 .sorted(Comparator.<Integer, Boolean>comparing(store -> !holders.contains(store))
                         .thenComparing(store -> leader != null && leader.server() == store)
                         .thenComparing(store -> store < paths.self()))
@@ -43,7 +44,8 @@ public final class HistorySources {
                 .toList();
     }
 
-    private static GroupEntry keeperOf(int group, Layout layout) {
+    /** Returns the group whose replicas keep a group's history. */
+    public static GroupEntry keeperOf(int group, Layout layout) {
         return layout.group(layout.isRetired(group) ? Merges.SURVIVOR : group);
     }
 }

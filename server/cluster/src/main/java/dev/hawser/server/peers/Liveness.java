@@ -35,6 +35,8 @@ public final class Liveness {
     private final long startMicros;
     private final Map<Integer, Peer> peers = new ConcurrentSkipListMap<>();
 
+    private final AtomicLong historyFullForMicros = new AtomicLong();
+
     private record Heard(ToServer.Alive heartbeat, long upSinceMicros, Map<Integer, Long> fitSinceMicrosByGroup) {}
 
     private static final class Peer {
@@ -81,6 +83,15 @@ public final class Liveness {
 
     public void onLatency(int store, long micros) {
         peer(store).latencyMicros = micros;
+    }
+
+    /** Tells whether some store has lately said {@link ToServer.HistoryFull}. */
+    public boolean isAnyHistoryFull() {
+        return historyFullForMicros.get() > 0;
+    }
+
+    public void onHistoryFull() {
+        historyFullForMicros.set(silence.bypassMicros());
     }
 
     public boolean isFitToLead(int server, int group) {
@@ -180,6 +191,7 @@ public final class Liveness {
 
     /** Counts a heartbeat's period of silence. */
     void tick(Set<Integer> others) {
+        historyFullForMicros.addAndGet(-silence.heartbeatMicros());
         others.forEach(this::peer);
         peers.values().forEach(peer -> peer.silenceMicros.addAndGet(silence.heartbeatMicros()));
     }

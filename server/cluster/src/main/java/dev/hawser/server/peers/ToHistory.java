@@ -55,7 +55,7 @@ public sealed interface ToHistory extends Message {
         }
     }
 
-    /** Says that the store lacks what follows the position. Its history is whole after the time, which is the highest if it has none. */
+    /** Is version 8's form of {@code Covering}. The store's history is whole after the time, which is the highest if it has none. */
     record Lacking(long request, long wholeAfter) implements ToHistory {
         @Override
         public void write(ByteWriter out) {
@@ -63,8 +63,61 @@ public sealed interface ToHistory extends Message {
         }
     }
 
+    /** Says that the store lacks what was asked for, and what it has. It also answers a {@code Read} without a pattern. */
+    record Covering(long request, Coverage coverage) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            coverage.write(out.writeByte(170).writeLong(request));
+        }
+    }
+
     /**
-     * Asks how far a group's time had come at a time of day. The answer is {@code Lacking}, or an empty {@code Page} that reaches so far. It
+     * Asks another store what it has.
+     *
+     * @param isAwaited whether a planned change waits for the fetching of history
+     */
+    record AskHoldings(long request, boolean isAwaited) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(171).writeLong(request).writeBoolean(isAwaited);
+        }
+    }
+
+    /**
+     * Answers {@code AskHoldings}.
+     *
+     * @param marks a consumer that is before so many of these times is behind by so many percent of the store's retention
+     * @param knowsConsumers whether it leads group 1, without which the next field says nothing
+     * @param unreadAfter the time of the earliest consumer that has missed nothing, or the highest of all
+     */
+    record Holdings(
+            long request,
+            List<Coverage> groups,
+            boolean isShortOfDisk,
+            List<Long> marks,
+            boolean knowsConsumers,
+            long unreadAfter)
+            implements ToHistory {
+        public Coverage of(int group) {
+            return groups.stream()
+                    .filter(each -> each.group() == group)
+                    .findAny()
+                    .orElse(Coverage.none(group));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(172)
+                    .writeLong(request)
+                    .writeList(groups, Coverage::write)
+                    .writeBoolean(isShortOfDisk);
+            out.writeList(marks, (Long time, ByteWriter list) -> list.writeVarint(time));
+            out.writeBoolean(knowsConsumers).writeVarint(unreadAfter);
+        }
+    }
+
+    /**
+     * Asks how far a group's time had come at a time of day. The answer is {@code Covering}, or an empty {@code Page} that reaches so far. It
      * reaches nowhere if the store has nothing later, and has not got to the present either.
      */
     record FindTime(int lane, long request, int group, long timeOfDayMicros, long present) implements ToHistory {
@@ -193,6 +246,16 @@ public sealed interface ToHistory extends Message {
                         in.readVarint(),
                         in.readList(ConsumerEntry::read),
                         kind == 6 ? 0 : in.readSigned());
+            case 170 -> new Covering(in.readLong(), Coverage.read(in));
+            case 171 -> new AskHoldings(in.readLong(), in.readBoolean());
+            case 172 ->
+                new Holdings(
+                        in.readLong(),
+                        in.readList(Coverage::read),
+                        in.readBoolean(),
+                        in.readList(ByteReader::readVarint),
+                        in.readBoolean(),
+                        in.readVarint());
             case 20 -> new FindTime(in.readInt(), in.readLong(), in.readInt(), in.readVarint(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message about the history: " + kind);
         };

@@ -97,6 +97,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Says, at each tick, that a store's disk has no room for more history, as it has the last copy of what a consumer has yet to read. */
+    record HistoryFull() implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(170);
+        }
+    }
+
     /** Says that a large {@code DirectoryUpdate} is on its way, so that no other server is asked for one too. */
     record DirectoryComing() implements ToServer {
         @Override
@@ -404,6 +412,7 @@ public sealed interface ToServer extends Message {
             case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
             case 20 -> new Dropped(in.readInt());
             case 21 -> new Agreed(in.readLong());
+            case 170 -> new HistoryFull();
             case 30 -> new DirectoryComing();
             case 31 -> new Forwarding(readMailbox(in));
             case 40 -> new OtherHistory(History.read(in));

@@ -102,7 +102,7 @@ final class StatusDigest {
                 hottest(),
                 slowHolders(),
                 slowest(),
-                HistoryStatus.of(replies));
+                HistoryStatus.of(directory.layout(), replies));
     }
 
     private ReadOnlyStatus readOnly() {
@@ -321,7 +321,7 @@ final class StatusDigest {
                             problems.add("the merge waits, as " + obstacle + ", or run 'hawser merge --call-off'"));
         }
         readOnly().problem(groups).ifPresent(problems::add);
-        problems.addAll(HistoryStatus.of(replies).problems());
+        problems.addAll(HistoryStatus.of(directory.layout(), replies).problems());
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
             problems.add("the cluster serves nothing until 'hawser restore' has finished");
         }

@@ -5,6 +5,7 @@ import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.store.GroupReport;
@@ -39,8 +40,8 @@ public interface GroupService {
         return List.of();
     }
 
-    /** Tells whether a store has yet to fetch history from the others. */
-    default boolean awaitsHistory() {
+    /** Tells whether the stores that the layout wants for the group have yet to fetch its history. */
+    default boolean awaitsHistory(Layout layout) {
         return false;
     }
 

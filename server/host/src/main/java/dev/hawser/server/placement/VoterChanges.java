@@ -8,6 +8,7 @@ import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.Layout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +63,7 @@ final class VoterChanges {
             proposals.proveLead(replica, () -> stopAsRival(term));
         } else if (!hasWantedVoters(status, entry)) {
             replica.moveTowards(entry.wanted());
-        } else if (mustSettle(entry) && !needsFormerHolders(entry)) {
+        } else if (mustSettle(entry) && !needsFormerHolders(entry, fresh.layout())) {
             // A leader that has been deposed may not know it, and its old voters may be the ones that are wanted again.
             proposals.proveLead(replica, () -> settle(entry, status.term()));
         }
@@ -78,8 +79,8 @@ final class VoterChanges {
     }
 
     /** Once the move has ended they may be removed, and a removed server is not listened to. */
-    private boolean needsFormerHolders(GroupEntry entry) {
-        return entry.led() && service.awaitsHistory();
+    private boolean needsFormerHolders(GroupEntry entry, Layout layout) {
+        return entry.led() && service.awaitsHistory(layout);
     }
 
     private void stopAsRival(int term) {

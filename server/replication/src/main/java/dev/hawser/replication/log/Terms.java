@@ -37,6 +37,11 @@ public record Terms(List<Position> openings) {
         return false;
     }
 
+    /** Tells whether the log, which reaches the entry's index, is known to hold it. */
+    public boolean includes(Position entry) {
+        return !openings.isEmpty() && openings.get(0).index() <= entry.index() && !excludes(entry);
+    }
+
     /** Returns the index through which two logs are known to have the same entries, as far as both reach. */
     public long agreesThrough(Terms other) {
         for (int i = openings.size() - 1; i >= 0; i--) {

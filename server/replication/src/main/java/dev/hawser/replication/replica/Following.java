@@ -20,18 +20,26 @@ final class Following {
     private final Election election;
 
     private final CheckpointReceiver receiver;
+    private final LogPlayer player;
     private final Runnable stop;
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
     private long leadersCommitIndex;
 
-    Following(Context context, Raft raft, Election election, CheckpointReceiver receiver, Runnable stop) {
+    Following(
+            Context context,
+            Raft raft,
+            Election election,
+            CheckpointReceiver receiver,
+            LogPlayer player,
+            Runnable stop) {
 
         this.context = context;
         this.raft = raft;
         this.election = election;
 
         this.receiver = receiver;
+        this.player = player;
         this.stop = stop;
     }
 
@@ -119,11 +127,29 @@ final class Following {
             answer = raft.append(leader, term, append);
         } else if (!coversOffer) {
             context.log.raiseWatermark(new Position(offer.last().term(), offer.commitIndex()));
-            receiver.onOffer(leader, offer);
+            // This log may be the last that has some of its entries, and a checkpoint has only their sum.
+            long included = lastIncludedIn(offer);
+            if (included > raft.commitIndex()) {
+                raft.restartAt(included);
+                var unused = raft.append(leader, term, append);
+            }
+            if (player.releasesLog(included)) {
+                receiver.onOffer(leader, offer);
+            }
             context.send(leader, new Message.Alive());
             return;
         }
         context.sendWhenSynced(leader, answer);
+    }
+
+    /** Returns the index up to which the offer shows that this replica's log is committed. */
+    private long lastIncludedIn(Message.Offer offer) {
+        long index = Math.min(raft.log().last().index(), offer.last().index());
+        while (index > raft.commitIndex()
+                && !offer.terms().includes(raft.log().entryAt(index).position())) {
+            index--;
+        }
+        return index;
     }
 
     /** Returns the last entry that this replica holds and knows to be committed. The library forgets that at a start. */

@@ -12,6 +12,7 @@ import dev.hawser.replication.log.Position;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ final class LogPlayer {
     private boolean leading;
     private boolean slicePosted;
     private long toldIndex;
+    private long releasedBytes;
+    private BooleanSupplier isReleased = () -> true;
 
     /** Takes a task that tells the followers how far the log is committed. */
     LogPlayer(Context context, StateMachine machine, CheckpointHeader base, Runnable tellFollowers) {
@@ -68,6 +71,15 @@ final class LogPlayer {
 
     CheckpointHeader checkpointHeader() {
         return parts.isEmpty() ? applied : beforeCommand;
+    }
+
+    /** Tells whether the machine has applied the log through the index, and no longer needs it. If not, it must be asked again. */
+    boolean releasesLog(long index) {
+        if (index() >= index && releasedBytes < appliedBytes) {
+            releasedBytes = appliedBytes;
+            isReleased = machine.releaseLog();
+        }
+        return index() >= index && isReleased.getAsBoolean();
     }
 
     void add(Entry entry) {

@@ -10,6 +10,7 @@ import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.StateMachine;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
@@ -174,8 +175,8 @@ public final class StoreGroup {
     }
 
     /** See {@link ReplicaHistory#awaitsOthers}. */
-    public boolean awaitsHistory() {
-        return history.awaitsOthers();
+    public boolean awaitsHistory(Layout layout) {
+        return history.awaitsOthers(layout);
     }
 
     /** Returns how many commits this server has applied since it started. */
@@ -357,6 +358,12 @@ public final class StoreGroup {
         @Override
         public Checkpoint checkpoint() {
             return history.guard(new GroupCheckpoint(state, context.settings().chunkBytes()));
+        }
+
+        @Override
+        public BooleanSupplier releaseLog() {
+            state.catchUp();
+            return history.sync();
         }
 
         @Override

@@ -8,7 +8,6 @@ import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
 import dev.hawser.NotRetainedException;
-import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.backup.IncrementReader;
@@ -16,7 +15,6 @@ import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.Values;
@@ -25,7 +23,6 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.SimulatedClient;
-import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.workload.FeedAudit;
@@ -33,8 +30,8 @@ import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -44,9 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer misses nothing that is retained, and is told of all that is not. */
-class FeedTest {
-    private Scenario story = new Scenario(3, 3, 1);
-
+class FeedTest extends FeedStory {
     @Test
     void theHistoryOutlivesEveryDiskIfTheyAreReplacedInTurn() {
         SimulatedClient writer = story.connect();
@@ -248,9 +243,10 @@ class FeedTest {
     }
 
     @Test
-    void disksThatFillUpCostHistoryAndNoCommit() {
+    void disksThatFillUpCostHistoryThatNoConsumerNeedsAndNoCommit() {
         SimulatedClient client = story.connect();
         FeedReader feed = open(client, "billing");
+        story.await(client.hawser().feeds().remove("billing"));
         write(client, 5, 5_000);
         story.cluster.stores().forEach(store -> store.disk().setCapacity(100 << 20));
         write(client, 30, 5_000);
@@ -351,8 +347,9 @@ class FeedTest {
         assertThat(judge()).hasSize(10);
     }
 
-    @Test
-    void aConsumerThatARecoveryHasLostStartsAsANewOneAndIsToldOnlyIfItHasKeptItsPosition() {
+    @ParameterizedTest
+    @CsvSource({"OLDEST, 5", "NOW, 0"})
+    void aConsumerThatARecoveryHasLostIsToldOfTheGap(Feed.Start start, int survivors) {
         SimulatedClient client = story.connect();
         write(client, 5, 10);
         story.passMillis(2_000);
@@ -367,7 +364,15 @@ class FeedTest {
         story.passMillis(500);
 
         assertThat(story.await(successor.hawser().feeds().list())).isEmpty();
-        FeedReader feed = open(successor, "lost");
+        FeedReader feed = story.await(successor.hawser().feeds().open("lost", "share*", start));
+        List<FeedCommit> given = new ArrayList<>();
+        var told = catchThrowableOfType(NotRetainedException.class, () -> {
+            given.addAll(next(feed).commits());
+            given.addAll(next(feed).commits());
+        });
+        assertThat(given).hasSize(survivors);
+        assertThat(told).isNotNull();
+        feed.seek(told.oldestPosition());
         assertThat(next(feed).commits()).hasSize(1);
         feed.seek(kept);
         assertThat(next(feed).commits()).hasSize(3);
@@ -603,76 +608,5 @@ class FeedTest {
             story.passMillis(1_000);
         }
         story.cluster.server(1).kill();
-    }
-
-    private void write(SimulatedClient client, int commits, int bytes) {
-        write(client, "share0", commits, bytes);
-    }
-
-    private void write(SimulatedClient client, String share, int commits, int bytes) {
-        SharedMap<String, String> blobs = client.share(share).map("blobs", String.class);
-        for (int i = 0; i < commits; i++) {
-            String value = story.audit.uniqueValue() + "x".repeat(bytes);
-            assertThat(story.await(
-                            client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, "key", value))))
-                    .isInstanceOf(Outcome.Committed.class);
-        }
-    }
-
-    /** Returns what lets the stores fill them. */
-    private Runnable leaveAHoleInEachStore(SimulatedClient client) {
-        Runnable fetch = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Blocks);
-        for (SimulatedServer store : story.cluster.stores()) {
-            store.kill();
-            write(client, 150, 2_000);
-            store.start();
-            story.cluster.awaitReady();
-        }
-        return fetch;
-    }
-
-    /** The first few servers' disks survive. */
-    private void recover(int survivors) {
-        recover(story.cluster.servers().subList(0, survivors));
-    }
-
-    private void recover(List<SimulatedServer> survivors) {
-        List<SimulatedServer> servers = story.cluster.servers();
-        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
-        survivors.forEach(recovery::seal);
-        servers.stream()
-                .filter(server -> !survivors.contains(server))
-                .forEach(lost -> lost.swapDisk(new SimulatedDisk(new Dice(1))));
-        recovery.install(Objects.requireNonNull(recovery.build()), servers);
-        story.cluster.servers().forEach(SimulatedServer::start);
-        story.cluster.awaitReady();
-    }
-
-    private void restartWith(HistorySettings settings) {
-        for (SimulatedServer store : story.cluster.stores()) {
-            store.setHistory(settings);
-            store.kill();
-            store.start();
-        }
-        story.cluster.awaitReady();
-    }
-
-    private FeedReader open(SimulatedClient client, String consumer) {
-        return story.await(client.hawser().feeds().open(consumer, "share*", Feed.Start.OLDEST));
-    }
-
-    private FeedBatch next(FeedReader feed) {
-        return feed.take(story.await(feed.askForPage(HistoryPage.MAX_BYTES)));
-    }
-
-    private List<FeedCommit> pages(FeedReader feed, int count) {
-        return Stream.generate(() -> next(feed))
-                .limit(count)
-                .flatMap(batch -> batch.commits().stream())
-                .toList();
-    }
-
-    private List<FeedCommit> judge() {
-        return new FeedAudit(story.cluster, new Dice(1)).judge(story.audit);
     }
 }

@@ -19,7 +19,6 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -127,30 +126,24 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                             .mapToLong(ToHistory.Consumers::highest)
                             .max()
                             .orElseThrow();
-                    LongConsumer createAfter = time -> change(
+                    Answer<Long> createAfter = answer.after(time -> change(
                             ConsumerChange.Kind.CREATE,
                             entry(open.consumer(), 0, open.pattern(), HistoryPosition.after(time)),
-                            found -> replyToOpen(open, latest, found.consumers()));
+                            found -> replyToOpen(open, latest, found.consumers())));
                     if (!all.get(0).consumers().isEmpty()) {
                         replyToOpen(open, latest, all.get(0).consumers());
                     } else if (open.fromNow()) {
-                        createAfter.accept(all.stream()
-                                .mapToLong(ToHistory.Consumers::last)
-                                .min()
-                                .orElseThrow());
+                        new Starts(exchange, layout)
+                                .ofPresentConsumer(
+                                        all.stream()
+                                                .mapToLong(ToHistory.Consumers::last)
+                                                .min()
+                                                .orElseThrow(),
+                                        createAfter);
                     } else {
-                        findOldest(layout, createAfter);
+                        new Starts(exchange, layout).ofOldestConsumer(createAfter);
                     }
                 }));
-    }
-
-    private void findOldest(Layout layout, LongConsumer found) {
-        Pages.read(
-                exchange,
-                layout,
-                new ToGateway.ReadFeed(0, "", HistoryPosition.START, 0),
-                answer.after(
-                        first -> found.accept(first instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0)));
     }
 
     private void replyToOpen(ToGateway.OpenFeed open, long time, List<ConsumerEntry> found) {

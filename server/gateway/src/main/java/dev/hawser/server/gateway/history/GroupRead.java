@@ -1,60 +1,74 @@
 package dev.hawser.server.gateway.history;
 
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ServerEntry;
+import dev.hawser.server.peers.Coverage;
+import dev.hawser.server.peers.GroupCoverage;
 import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.peers.ToHistory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Gets one group's next page, from one store after another. Any replica will do, since it has only what is committed. */
+/**
+ * Asks one store after another about a group's history, until one sends a page, or their coverage settles the question. Any replica's page
+ * will do, since it has only what is committed.
+ */
 final class GroupRead implements Exchange.Question {
     /** A store that has no news answers after two. */
     private static final int PATIENCE_TICKS = 6;
 
+    /** The coverage can be relied on only if there is no page. */
+    record Result(ToHistory.@Nullable Page page, GroupCoverage coverage) {}
+
     private final Exchange exchange;
-    private final ToGateway.ReadFeed read;
     private final int group;
     private final Layout layout;
-    private final Answer<ToHistory> answer;
+    private final HistoryPosition after;
     private final LongFunction<ToHistory> question;
+    private final Kind kind;
+    private final Predicate<GroupCoverage> isConclusive;
+    private final Answer<Result> answer;
+    private final long startMicros;
     private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
+    private final Set<Integer> heard = new TreeSet<>();
 
-    /** The stores that lack the page, each with the time after which its history is whole. */
-    private final Map<Integer, Long> lacking = new TreeMap<>();
+    /** What the stores have that have no page to send. */
+    private final Map<Integer, Coverage> lacking = new TreeMap<>();
 
-    /** The answer is a {@code Page} that reaches beyond the position, or else {@code Lacking}. */
-    GroupRead(Exchange exchange, ToGateway.ReadFeed read, int group, Layout layout, Answer<ToHistory> answer) {
-        this(
-                exchange,
-                read,
-                group,
-                layout,
-                answer,
-                request -> new ToHistory.Read(
-                        exchange.routes.lane(), request, group, read.pattern(), read.after(), read.maxBytes()));
+    private enum Kind {
+        PAGE,
+        TIME,
+        COVERAGE
     }
 
-    /** Asks another question, whose answers are like those of a read. */
-    GroupRead(
+    private GroupRead(
             Exchange exchange,
-            ToGateway.ReadFeed read,
             int group,
             Layout layout,
-            Answer<ToHistory> answer,
-            LongFunction<ToHistory> question) {
-        this.question = question;
+            Kind kind,
+            HistoryPosition after,
+            LongFunction<ToHistory> question,
+            Predicate<GroupCoverage> isConclusive,
+            Answer<Result> answer) {
         this.exchange = exchange;
-        this.read = read;
         this.group = group;
         this.layout = layout;
+        this.kind = kind;
+        this.after = after;
+        this.question = question;
+        this.isConclusive = isConclusive;
         this.answer = answer;
+        startMicros = exchange.routes.loop().nowMicros();
         unasked.addAll(sources());
         Integer last = exchange.lastSources.get(group);
         if (last != null && last != exchange.routes.leaderOf(group) && unasked.remove(last)) {
@@ -62,13 +76,64 @@ final class GroupRead implements Exchange.Question {
         }
     }
 
+    /** Gets a page that reaches beyond the position, unless what follows that is lost. */
+    static void page(
+            Exchange exchange,
+            int group,
+            Layout layout,
+            String pattern,
+            HistoryPosition after,
+            int maxBytes,
+            Answer<Result> answer) {
+        exchange.ask(new GroupRead(
+                exchange,
+                group,
+                layout,
+                Kind.PAGE,
+                after,
+                request -> new ToHistory.Read(exchange.routes.lane(), request, group, pattern, after, maxBytes),
+                coverage -> coverage.knowsWhereWhole() && !coverage.isBeingMendedAfter(after),
+                answer));
+    }
+
+    /** Gets the page that answers a question about a time of day, unless that is not within the history. */
+    static void time(
+            Exchange exchange, int group, Layout layout, LongFunction<ToHistory> question, Answer<Result> answer) {
+        exchange.ask(new GroupRead(
+                exchange,
+                group,
+                layout,
+                Kind.TIME,
+                HistoryPosition.START,
+                question,
+                coverage -> coverage.knowsWhereWhole() && !coverage.isBeingMended(),
+                answer));
+    }
+
+    /** Gathers the stores' coverage, until it says enough. */
+    static void coverage(
+            Exchange exchange,
+            int group,
+            Layout layout,
+            Predicate<GroupCoverage> saysEnough,
+            Answer<GroupCoverage> answer) {
+        exchange.ask(new GroupRead(
+                exchange,
+                group,
+                layout,
+                Kind.COVERAGE,
+                HistoryPosition.START,
+                request -> new ToHistory.Read(exchange.routes.lane(), request, group, "", HistoryPosition.START, 0),
+                saysEnough,
+                answer.after(result -> answer.accept(result.coverage))));
+    }
+
     @Override
     public long ask(long request) {
         Integer store = unasked.poll();
         if (store == null) {
             unasked.addAll(sources());
-            unasked.removeAll(lacking.keySet());
-            return exchange.routes.silence().tickMicros() / 10;
+            return exchange.routes.silence().tickMicros() / (lacking.keySet().containsAll(unasked) ? 1 : 10);
         }
         exchange.courier.send(ToHistory.ofStore(store), question.apply(request));
         return exchange.routes.silence().microsOf(PATIENCE_TICKS);
@@ -76,54 +141,62 @@ final class GroupRead implements Exchange.Question {
 
     @Override
     public boolean take(int store, ToHistory reply) {
-        if (reply instanceof ToHistory.Page page && page.page().through().isAfter(read.after())) {
+        heard.add(store);
+        boolean isHolder = holders().contains(store);
+        boolean hasNews =
+                reply instanceof ToHistory.Page page && page.page().through().isAfter(after);
+        if (hasNews && kind != Kind.COVERAGE && (isHolder || kind == Kind.PAGE)) {
+            var page = (ToHistory.Page) reply;
             exchange.lastSources.put(group, store);
             exchange.endTimes.merge(group, page.endTime(), Math::min);
-            answer.accept(page);
+            answer.accept(new Result(page, new GroupCoverage(holders(), lacking)));
             return true;
-        } else if (!holders().contains(store)) {
-            lacking.put(store, Long.MAX_VALUE);
+        } else if (reply instanceof ToHistory.Covering covering) {
+            lacking.put(store, covering.coverage());
+        } else if (!isHolder) {
+            lacking.put(store, Coverage.none(group));
         } else if (reply instanceof ToHistory.Lacking lacks) {
-            lacking.put(store, lacks.wholeAfter());
-        } else if (read.pattern().isEmpty() && wholeAfter() < Long.MAX_VALUE) {
-            // This store is still fetching. Another has finished that, and so has all there is.
-            lacking.put(store, Long.MAX_VALUE);
+            lacking.put(store, Coverage.wholeAfter(group, lacks.wholeAfter()));
+        } else if (hasNews) {
+            lacking.put(store, Coverage.wholeAfter(group, 0));
+        } else {
+            lacking.remove(store);
         }
-        // A consumer is told of a loss only on the word of every store. A new one, which has no pattern to read yet,
-        // takes what there is, unless this gateway is cut off from most of the group.
-        boolean isFinal = lacking.keySet().containsAll(sources())
-                && (read.pattern().isEmpty() ? hasHeardMostHolders() : unheard().isEmpty());
-        long wholeAfter = wholeAfter();
-        if (isFinal && wholeAfter == Long.MAX_VALUE) {
+        var coverage = new GroupCoverage(holders(), lacking);
+        boolean isFinal = hasHeardEnough(coverage) && isConclusive.test(coverage);
+        if (isFinal && coverage.wholeAfter() == Long.MAX_VALUE) {
             fail("no store has any history of group %d. Check that 'history.size' is not 0m".formatted(group));
         } else if (isFinal) {
-            answer.accept(new ToHistory.Lacking(0, wholeAfter));
+            answer.accept(new Result(null, coverage));
         }
         return isFinal;
     }
 
-    private boolean hasHeardMostHolders() {
-        return 2 * holders().stream().filter(lacking::containsKey).count()
-                > holders().size();
-    }
-
-    private long wholeAfter() {
-        return lacking.values().stream().reduce(Long.MAX_VALUE, Math::min);
+    /** A consumer is told of a loss only on the word of every store. The other questions go by the stores that answer. */
+    private boolean hasHeardEnough(GroupCoverage coverage) {
+        if (kind == Kind.PAGE) {
+            return unheard().isEmpty();
+        }
+        return heard.containsAll(sources())
+                || (kind == Kind.COVERAGE && coverage.wholeAfter() == 0)
+                || exchange.routes.loop().nowMicros() - startMicros
+                        >= exchange.routes.silence().unreachableMicros();
     }
 
     @Override
     public void giveUp() {
-        if (read.after().time() > exchange.routes.clock().now()) {
-            fail(Pages.IN_THE_FUTURE);
-            return;
-        }
         List<Integer> unheard = unheard();
-        fail(
-                unheard.containsAll(holders())
-                        ? "the history of group %d stands still, as a group has no leader. See 'hawser status'"
-                                .formatted(group)
-                        : "only servers %s may still have the history after this position, and they have not sent it"
-                                .formatted(unheard));
+        if (after.time() > exchange.routes.clock().now()) {
+            fail(Pages.IN_THE_FUTURE);
+        } else if (unheard.containsAll(holders())) {
+            fail("the history of group %d stands still, as a group has no leader. See 'hawser status'"
+                    .formatted(group));
+        } else if (unheard.isEmpty()) {
+            fail("the stores of group %d are still putting this part of the history together".formatted(group));
+        } else {
+            fail("only servers %s may still have the history after this position, and they have not sent it"
+                    .formatted(unheard));
+        }
     }
 
     private List<Integer> unheard() {

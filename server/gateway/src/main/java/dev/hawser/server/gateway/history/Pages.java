@@ -45,18 +45,24 @@ final class Pages {
                 .filter(end -> end < read.after().time())
                 .reduce(0L, Math::max));
         int maxBytes = Math.min(read.maxBytes(), HistoryPage.MAX_BYTES);
-        var ofEach = new ToGateway.ReadFeed(0, read.pattern(), read.after().unnamed(), maxBytes / groups.size());
-        Exchange.<ToHistory>askEach(
+        Exchange.<GroupRead.Result>askEach(
                 groups,
-                (group, result) -> exchange.ask(new GroupRead(exchange, ofEach, group, layout, result)),
+                (group, result) -> GroupRead.page(
+                        exchange,
+                        group,
+                        layout,
+                        read.pattern(),
+                        read.after().unnamed(),
+                        maxBytes / groups.size(),
+                        result),
                 answer.after(results -> {
                     List<ToHistory.Page> pages = new ArrayList<>();
                     long wholeAfter = 0;
-                    for (ToHistory result : results) {
-                        if (result instanceof ToHistory.Lacking lacking) {
-                            wholeAfter = Math.max(wholeAfter, lacking.wholeAfter());
+                    for (GroupRead.Result result : results) {
+                        if (result.page() == null) {
+                            wholeAfter = Math.max(wholeAfter, result.coverage().wholeAfter());
                         } else {
-                            pages.add((ToHistory.Page) result);
+                            pages.add(result.page());
                         }
                     }
                     if (pages.size() < groups.size()) {

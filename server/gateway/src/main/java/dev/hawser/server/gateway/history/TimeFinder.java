@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.history;
 
-import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
@@ -11,9 +10,6 @@ import java.util.stream.IntStream;
 
 /** Turns a time of day into the highest time that any group had used by then. So that time has every commit that was stamped by then. */
 final class TimeFinder {
-    /** Like a new consumer, it goes by the stores that are up. */
-    private static final ToGateway.ReadFeed FROM_THE_START = new ToGateway.ReadFeed(0, "", HistoryPosition.START, 0);
-
     private TimeFinder() {}
 
     /** Takes the time that each group has just logged, or the highest of all for one that is retired. */
@@ -23,30 +19,27 @@ final class TimeFinder {
             ToGateway.FindTime find,
             IntToLongFunction present,
             Answer<ToProcess> answer) {
-        Exchange.<ToHistory>askEach(
+        Exchange.<GroupRead.Result>askEach(
                 IntStream.rangeClosed(1, layout.highestGroup()).boxed().toList(),
-                (group, result) -> exchange.ask(new GroupRead(
+                (group, result) -> GroupRead.time(
                         exchange,
-                        FROM_THE_START,
                         group,
                         layout,
-                        result,
                         request -> new ToHistory.FindTime(
                                 exchange.routes.lane(),
                                 request,
                                 group,
                                 find.timeOfDayMicros(),
-                                present.applyAsLong(group)))),
+                                present.applyAsLong(group)),
+                        result),
                 answer.after(results -> {
                     long time = 0;
                     long wholeAfter = 0;
-                    for (ToHistory result : results) {
-                        if (result instanceof ToHistory.Lacking lacking) {
-                            wholeAfter = Math.max(wholeAfter, lacking.wholeAfter());
+                    for (GroupRead.Result result : results) {
+                        if (result.page() == null) {
+                            wholeAfter = Math.max(wholeAfter, result.coverage().wholeAfter());
                         } else {
-                            time = Math.max(
-                                    time,
-                                    ((ToHistory.Page) result).page().through().time());
+                            time = Math.max(time, result.page().page().through().time());
                         }
                     }
                     // A group that lacks the moment had not passed the start of its history then.

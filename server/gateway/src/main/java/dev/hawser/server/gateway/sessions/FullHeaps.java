@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.peers.Liveness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +19,20 @@ final class FullHeaps {
             Problem.Code.OVERLOADED,
             "the cluster's memory is full of recent outcomes and deletes, and it has room again once some have expired");
 
+    private static final Problem NO_DISK = new Problem(
+            Problem.Code.OVERLOADED,
+            "the stores' disks are full of history that a consumer has yet to read. See 'hawser status'");
+
     private static final int COMMIT_LIMIT_STEP = 1 << 20;
 
     /** A ration then buys eight fences at once, and one in about five minutes. */
     private static final int HIGH_PRICE = 32;
 
     private final Heap heap;
+    private final Liveness liveness;
 
-    FullHeaps(Heap heap) {
+    FullHeaps(Heap heap, Liveness liveness) {
+        this.liveness = liveness;
         this.heap = heap;
     }
 
@@ -34,6 +41,9 @@ final class FullHeaps {
         EncodedParts parts = EncodedParts.of(attempt.parts());
         if (parts.heldBytes() > roomForOneCommit()) {
             return ToProcess.CommitLimit.EXCEEDED;
+        }
+        if (liveness.isAnyHistoryFull() && !parts.writeNothing() && !parts.onlyDelete()) {
+            return NO_DISK;
         }
         Heap.Level level = heap.clusterLevel();
         if (!level.isAtLeast(Heap.Level.OVERFULL) || parts.writeNothing()) {

@@ -115,7 +115,7 @@ public final class Lane {
                 new Resolver(routes, rounds, shared.catalog),
                 new Exchange(routes, courier, paths, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
-                new FullHeaps(shared.heap),
+                new FullHeaps(shared.heap, paths.liveness()),
                 shared.replies,
                 shared.openShares,
                 new Origins(loop),

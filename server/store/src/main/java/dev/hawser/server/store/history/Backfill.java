@@ -3,6 +3,7 @@ package dev.hawser.server.store.history;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.Coverage.Hole;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +29,7 @@ final class Backfill {
 
     private static final int SHORTEST_REST_TICKS = 5;
 
-    private record Question(GroupHistory history, GroupHistory.Hole hole, int store) {}
+    private record Question(GroupHistory history, Hole hole, int store) {}
 
     private final Collection<GroupHistory> groups;
     private final Retention retention;
@@ -101,13 +102,10 @@ final class Backfill {
 
     private List<Question> questions(IntFunction<List<Integer>> storesOf) {
         List<Question> questions = new ArrayList<>();
+        long wantedAfter = retention.wantedAfter();
         for (GroupHistory history : groups) {
-            for (GroupHistory.Hole hole : history.keepers > 0 ? history.holes() : List.<GroupHistory.Hole>of()) {
-                Segment oldest = history.oldest();
-                if (!retention.isNearlyFull()
-                        || (oldest != null && oldest.summary().after() < hole.after())) {
-                    storesOf.apply(history.group).forEach(store -> questions.add(new Question(history, hole, store)));
-                }
+            for (Hole hole : history.keepers > 0 ? history.holesAfter(wantedAfter) : List.<Hole>of()) {
+                storesOf.apply(history.group).forEach(store -> questions.add(new Question(history, hole, store)));
             }
         }
         return questions;
@@ -131,8 +129,7 @@ final class Backfill {
         sweep.removeIf(other -> other.history.equals(asked.history) && other.hole.through() == asked.hole.through());
         long reached = blocks.get(blocks.size() - 1).summary().through();
         if (reached < asked.hole.through()) {
-            sweep.addFirst(
-                    new Question(asked.history, new GroupHistory.Hole(reached, asked.hole.through()), asked.store));
+            sweep.addFirst(new Question(asked.history, new Hole(reached, asked.hole.through()), asked.store));
         } else {
             // No replay would bring these back, and the store that had them may be about to leave.
             asked.history.sync();
@@ -142,7 +139,7 @@ final class Backfill {
         long pauseMicros = Math.max(answer.blocks().length() / 100, loop.nowMicros() - askedAtMicros);
         ticks = 0;
         loop.schedule(pauseMicros, () -> {
-            if (request == pause) {
+            if (request == pause && !retention.isOverRoom()) {
                 ask();
             }
         });

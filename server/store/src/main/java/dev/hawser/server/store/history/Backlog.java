@@ -32,8 +32,8 @@ final class Backlog {
         /** Takes some of a group's blocks, in their order, during {@link #drain}. */
         void write(int group, List<Block> blocks);
 
-        /** Hears that the disk has no room for some blocks, on any loop. */
-        void onDropped();
+        /** Hears, on any loop, that the disk is short of room for some of a group's blocks, and tells whether they can be spared. */
+        boolean mayDrop(int group);
 
         /** Hears that a spill could not be written or read, on any loop. */
         void onFailed(IOException failure);
@@ -113,8 +113,7 @@ final class Backlog {
                 return true;
             }
             // All that waits will be written before its spill is freed, and must leave room for the log.
-            if (disk.freeBytes() - allBytes.get() < Retention.LEAST_FREE_BYTES) {
-                writer.onDropped();
+            if (disk.freeBytes() - allBytes.get() < Retention.LEAST_FREE_BYTES && writer.mayDrop(group)) {
                 return false;
             }
             try {

@@ -4,6 +4,8 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.replication.world.Disk;
+import dev.hawser.server.peers.Coverage;
+import dev.hawser.server.peers.Coverage.Hole;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,9 +23,6 @@ final class GroupHistory {
 
     /** Segments with no hole between them. They hold every commit after the start time, up to the settled time. */
     record Run(List<Segment> segments, long after, long through, long startTime, long settled, int expectedGroups) {}
-
-    /** The blocks after one sequence number, through another. */
-    record Hole(long after, long through) {}
 
     private record Stretch(long after, long through) {}
 
@@ -157,6 +156,11 @@ final class GroupHistory {
     /** Tells whether the replica has yet to replay its log as far as the last hole, and so may fill it. */
     boolean awaitsReplay() {
         return afterEnd == null && (appliedThrough == 0 || runs().stream().anyMatch(run -> run.after > appliedThrough));
+    }
+
+    /** See {@link Coverage#replayedThrough}. */
+    long replayedThrough() {
+        return keepers == 0 ? 0 : afterEnd != null ? Long.MAX_VALUE : appliedThrough;
     }
 
     void endAt(long sequence, long time) {
@@ -324,18 +328,24 @@ final class GroupHistory {
         return run;
     }
 
+    List<Coverage.Span> spans() {
+        return runs().stream()
+                .map(run -> new Coverage.Span(run.after, run.through, run.startTime, run.settled))
+                .toList();
+    }
+
     /** Returns the time after which it has no hole, or the highest of all if it has nothing. */
     long wholeAfter() {
         List<Run> runs = runs();
         return runs.isEmpty() ? Long.MAX_VALUE : runs.get(runs.size() - 1).startTime;
     }
 
-    /** Returns what other stores may have and this one lacks, the latest first. */
-    List<Hole> holes() {
+    /** Returns what other stores may have and this one lacks, the latest first. It leaves out the holes that end by the time. */
+    List<Hole> holesAfter(long time) {
         List<Hole> holes = new ArrayList<>();
         long after = trimmedThrough;
         for (Run run : runs()) {
-            if (run.after > after && run.startTime > 0) {
+            if (run.after > after && run.startTime > time) {
                 holes.add(0, new Hole(after, run.after));
             }
             after = run.through;
@@ -346,8 +356,8 @@ final class GroupHistory {
     /** Returns the first of its blocks that lie in another store's hole, encoded. */
     Slice blocksIn(Hole hole, int maxBytes) throws IOException {
         var out = new ByteWriter();
-        Predicate<Summary> isWanted =
-                summary -> summary.through() > hole.after && summary.after() < hole.through && out.size() < maxBytes;
+        Predicate<Summary> isWanted = summary ->
+                summary.through() > hole.after() && summary.after() < hole.through() && out.size() < maxBytes;
         for (Segment segment : segments.values()) {
             for (Segment.Extent extent :
                     isWanted.test(segment.summary()) ? segment.extents() : List.<Segment.Extent>of()) {

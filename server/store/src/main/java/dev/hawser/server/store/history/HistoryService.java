@@ -6,15 +6,23 @@ import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Lineage;
+import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Coverage;
+import dev.hawser.server.peers.Coverage.Hole;
 import dev.hawser.server.peers.HistorySources;
+import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.peers.ToServer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,18 +39,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A store's history of all its groups. The files belong to one loop that may block, and another carries the messages. A replica waits only
- * while its {@link Backlog} is long. What a full disk cannot take is dropped, and fetched from another store later.
+ * while its {@link Backlog} is long. What a full disk cannot take is dropped, unless it is the {@link LastCopy}, and fetched from another store later.
  *
  * <p>The files need no sync for a commit, because a restart replays the log since the last checkpoint, which makes the same blocks again.
- * So a checkpoint waits for them, however long that takes, and a store that cannot write them stops unless its disk is full.
+ * So a checkpoint waits for them, however long that takes, and a store that cannot write them stops, unless its disk is full and they can be spared.
  * They outlive the replica, whose successor may not have fetched them yet.
  */
 public final class HistoryService {
@@ -52,6 +60,10 @@ public final class HistoryService {
     private static final int REPORT_TICKS = 10;
     private static final int SCRUBBED_BYTES_PER_TICK = 32 << 10;
     private static final int TROUBLE_TICKS = 300;
+
+    /** A store must have had the time to hear that it may give up its oldest history, before it has writes refused. */
+    private static final int OVER_ROOM_TICKS = 10;
+
     private static final int MAX_REQUESTS = 2 * ConsumerEntry.MAX_COUNT;
 
     private record Waiting(int server, ToHistory.Read read, long untilMicros) {}
@@ -67,6 +79,8 @@ public final class HistoryService {
     private final Courier courier;
     private final Silence silence;
     private final Catalog catalog;
+    private final Paths paths;
+    private final ClusterClock clock;
     private final Backlog backlog;
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicInteger requests = new AtomicInteger();
@@ -80,22 +94,31 @@ public final class HistoryService {
     private final List<Waiting> waiting = new ArrayList<>();
     private final Retention retention;
     private final Backfill backfill;
+    private final HoldingsPoll poll;
+    private final LastCopy lastCopy;
+    private ConsumerLags lags = new ConsumerLags(0, group -> List.of(), Map.of());
     private long ticks;
+    private long ticksOverRoom;
     private long scrubAtTick;
     private long scrubbed;
     private long troubleUntilTick;
     private @Nullable String trouble;
+    private boolean hasNewAnswers;
     private boolean closed;
 
     /** If so, the log has likely failed too, and the restart that mends it will replay what is missing. Nobody is told that it is lost. */
     private volatile boolean hasFailedSinceSync;
 
     private final AtomicReference<String> whyDropped = new AtomicReference<>("");
-    private volatile Supplier<List<ConsumerEntry>> consumers = List::of;
+    private volatile @Nullable Consumers consumers;
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
     private volatile boolean isBackfilling;
     private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
     private volatile Set<Integer> awaitingSoleSource = Set.of();
+
+    /** The groups whose new blocks may be dropped if the disk has no room for them. */
+    private volatile Set<Integer> spareGroups = Set.of();
+
     private volatile HistoryReport report = HistoryReport.NONE;
 
     /** Reads the disk, which blocks. */
@@ -114,10 +137,14 @@ public final class HistoryService {
         this.loop = loop;
         this.messages = messages;
         this.catalog = catalog;
+        this.paths = paths;
+        this.clock = clock;
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
         retention = new Retention(groups.values(), disk, settings, clock, loop);
+        poll = new HoldingsPoll(loop, paths, catalog, this::send);
+        lastCopy = new LastCopy(poll, catalog, loop);
         backfill = new Backfill(
                 groups.values(),
                 retention,
@@ -163,16 +190,22 @@ public final class HistoryService {
         return unexamined.isEmpty() && !report.fetching();
     }
 
+    /** Returns what tells whether the retired groups' history has reached the stores of the group that took them over. */
+    public Handover handoverOfMerges() {
+        return new Handover(Merges.SURVIVOR, poll, loop, paths);
+    }
+
     /** Returns the history of a replica that is starting. It is used on that replica's loop. */
     public ReplicaHistory ofReplica(int group) {
         loop.execute(() -> historyOf(group).keepers++);
         Set<Integer> kept = new TreeSet<>(List.of(group));
         Backlog.Intake intake = backlog.open(group);
+        var handover = new Handover(group, poll, loop, paths);
         return new ReplicaHistory() {
             @Override
             public Recorder attach(Consumers ofState) {
                 if (group == 1) {
-                    consumers = ofState::all;
+                    consumers = ofState;
                 }
                 if (settings.maxBytes() == 0) {
                     return new Recorder();
@@ -230,7 +263,10 @@ public final class HistoryService {
             }
 
             @Override
-            public boolean awaitsOthers() {
+            public boolean awaitsOthers(Layout layout) {
+                if (!poll.awaitsUpgrade()) {
+                    return handover.holdsUpMove(layout);
+                }
                 awaitedUntilMicros = loop.nowMicros() + silence.patienceMicros();
                 return report.shortage() == null
                         && (unexamined.containsKey(group)
@@ -243,7 +279,7 @@ public final class HistoryService {
                 intake.close();
                 unexamined.remove(group);
                 if (group == 1) {
-                    consumers = List::of;
+                    consumers = null;
                 }
                 loop.execute(() -> {
                     syncNow(group);
@@ -270,15 +306,16 @@ public final class HistoryService {
 
         @Override
         public void write(int group, List<Block> blocks) {
-            if (!retention.isDiskFull()) {
+            if (!dropsBlocksOf(group)) {
                 attempt(() -> historyOf(group).add(blocks));
             }
             historyOf(group).noteApplied(blocks.get(blocks.size() - 1).summary());
         }
 
         @Override
-        public void onDropped() {
+        public boolean mayDrop(int group) {
             whyDropped.set(HistoryReport.DISK_NEARLY_FULL);
+            return spareGroups.contains(group);
         }
 
         @Override
@@ -308,19 +345,65 @@ public final class HistoryService {
     }
 
     private void handle(int server, ToHistory message) throws IOException {
-        if (message instanceof ToHistory.Read read) {
+        if (message instanceof ToHistory.Read read && read.pattern().isEmpty() && tellsCoverage()) {
+            send(ToHistory.ofLane(server, read.lane()), lacking(read.request(), historyOf(read.group())));
+        } else if (message instanceof ToHistory.Read read) {
             answer(new Waiting(server, read, loop.nowMicros() + silence.repeatMicros()));
         } else if (message instanceof ToHistory.FindTime find) {
             GroupHistory history = historyOf(find.group());
             boolean mayBeMended = mayBeFetched(history) || mayBeReplayed(history);
-            send(ToHistory.ofLane(server, find.lane()), TimeSearch.answer(find, history, mayBeMended));
+            send(
+                    ToHistory.ofLane(server, find.lane()),
+                    TimeSearch.answer(find, history, mayBeMended, lacking(find.request(), history)));
         } else if (message instanceof ToHistory.AskBlocks ask) {
-            Slice blocks =
-                    historyOf(ask.group()).blocksIn(new GroupHistory.Hole(ask.after(), ask.through()), ask.maxBytes());
+            Slice blocks = historyOf(ask.group()).blocksIn(new Hole(ask.after(), ask.through()), ask.maxBytes());
             send(ToHistory.ofStore(server), new ToHistory.Blocks(ask.request(), blocks));
         } else if (message instanceof ToHistory.Blocks blocks) {
             backfill.take(blocks);
+        } else if (message instanceof ToHistory.AskHoldings ask) {
+            if (ask.isAwaited()) {
+                awaitedUntilMicros = loop.nowMicros() + silence.patienceMicros();
+            }
+            send(ToHistory.ofStore(server), holdings(ask.request()));
+        } else if (message instanceof ToHistory.Holdings holdings) {
+            poll.take(server, holdings);
+            hasNewAnswers = true;
         }
+    }
+
+    private boolean tellsCoverage() {
+        return catalog.clusterVersion() >= Coverage.FIRST_VERSION;
+    }
+
+    private ToHistory lacking(long request, GroupHistory history) {
+        return tellsCoverage()
+                ? new ToHistory.Covering(request, coverageOf(history))
+                : new ToHistory.Lacking(request, history.wholeAfter());
+    }
+
+    private Coverage coverageOf(GroupHistory history) {
+        boolean isUnsure = hasFailedSinceSync || diskFailure.isDone() || unexamined.containsKey(history.group);
+        return new Coverage(
+                history.group,
+                history.spans(),
+                history.keepers > 0 ? history.holesAfter(retention.wantedAfter()) : List.of(),
+                dropsBlocksOf(history.group) ? Long.MAX_VALUE : isUnsure ? 0 : history.replayedThrough());
+    }
+
+    private ToHistory.Holdings holdings(long request) {
+        Consumers known = consumers;
+        Leaders.Leader leader = paths.leaders().leaderOf(1);
+        return new ToHistory.Holdings(
+                request,
+                groups.values().stream().map(this::coverageOf).toList(),
+                retention.isLimitedByDisk(),
+                retention.marks(),
+                known != null && leader != null && leader.server() == paths.self(),
+                known == null ? 0 : lags.unreadAfter(known.all()));
+    }
+
+    private boolean dropsBlocksOf(int group) {
+        return settings.maxBytes() == 0 || (retention.isDiskFull() && spareGroups.contains(group));
     }
 
     private void answerWaiting() {
@@ -351,8 +434,8 @@ public final class HistoryService {
         if (isMissing && mayBeFetched(history)) {
             // A page needs one store that has all of it, and each may have only a part so far.
             send(lane, new ToHistory.Page(read.request(), 0, history.endTime(), page, trail));
-        } else if (isMissing && !mayBeReplayed(history)) {
-            send(lane, new ToHistory.Lacking(read.request(), history.wholeAfter()));
+        } else if ((isMissing && !mayBeReplayed(history)) || (!hasNews && isFormerHolder(history))) {
+            send(lane, lacking(read.request(), history));
         } else if (hasNews || loop.nowMicros() >= reader.untilMicros || waiting.size() >= MAX_REQUESTS) {
             send(
                     lane,
@@ -363,16 +446,22 @@ public final class HistoryService {
         }
     }
 
+    private boolean isFormerHolder(GroupHistory history) {
+        Layout layout = catalog.layout();
+        return history.keepers == 0
+                && layout != null
+                && !HistorySources.holdersOf(history.group, layout).contains(paths.self())
+                && tellsCoverage();
+    }
+
     /** A store that has just started may not have heard yet which others are up. */
     private boolean mayBeFetched(GroupHistory history) {
         boolean knowsSources = catalog.layout() != null && ticks * silence.tickMicros() >= silence.unreachableMicros();
-        return knowsSources ? backfill.mayFill(history) : !history.holes().isEmpty();
+        return knowsSources ? backfill.mayFill(history) : !history.holesAfter(0).isEmpty();
     }
 
     private boolean mayBeReplayed(GroupHistory history) {
-        return settings.maxBytes() > 0
-                && !retention.isDiskFull()
-                && (hasFailedSinceSync || diskFailure.isDone() || history.awaitsReplay());
+        return !dropsBlocksOf(history.group) && (hasFailedSinceSync || diskFailure.isDone() || history.awaitsReplay());
     }
 
     private @Nullable String nameOf(int share, GroupHistory history) {
@@ -388,10 +477,10 @@ public final class HistoryService {
         Map<Integer, AtomicBoolean> examined = new TreeMap<>(unexamined);
         examined.values().removeIf(hasRecorded -> !hasRecorded.get());
         backlog.drain();
-        attempt(retention::tick);
+        keepWithinRoom();
         attempt(this::scrub);
         // A replica that is still fetching its checkpoint needs the network more.
-        if (unexamined.isEmpty() || loop.nowMicros() < awaitedUntilMicros) {
+        if ((unexamined.isEmpty() || loop.nowMicros() < awaitedUntilMicros) && !retention.isOverRoom()) {
             backfill.tick();
         }
         answerWaiting();
@@ -399,16 +488,78 @@ public final class HistoryService {
                 backfill.groupsAwaiting(group -> HistorySources.givingUpSoleReplica(group, catalog.layout()));
         isBackfilling = backfill.isBusy();
         boolean fetching = isBackfilling || examined.size() < unexamined.size();
-        if (++ticks % REPORT_TICKS == 0 || fetching != report.fetching()) {
+        if (++ticks % REPORT_TICKS == 0
+                || hasNewAnswers
+                || fetching != report.fetching()
+                || refusesWrites() != report.refusesWrites()) {
+            hasNewAnswers = false;
             String shortage = retention.isLimitedByDisk()
                     ? HistoryReport.DISK_NEARLY_FULL
                     : ticks < troubleUntilTick ? trouble : null;
             if (shortage != null && report.shortage() == null) {
                 LOG.warn("This server keeps less history than it is set to, as {}", shortage);
             }
-            report = retention.report(consumers.get(), catalog.lineage(), fetching, shortage);
+            report = nextReport(fetching, shortage);
         }
         examined.forEach(unexamined::remove);
+    }
+
+    private void keepWithinRoom() {
+        retention.measure();
+        lastCopy.tick(retention.isLimitedByDisk());
+        poll.tick(retention.isLimitedByDisk() || !allConsumers().isEmpty());
+        attempt(() -> retention.trim(lastCopy::spareThrough));
+        spareGroups = groups.keySet().stream()
+                .filter(group -> lastCopy.spareThrough(group) == Long.MAX_VALUE)
+                .collect(Collectors.toSet());
+        ticksOverRoom = retention.isOverRoom() && lastCopy.knowsConsumers() ? ticksOverRoom + 1 : 0;
+        if (refusesWrites()) {
+            catalog.servers().forEach(server -> send(Mailbox.ofServer(server), new ToServer.HistoryFull()));
+        }
+    }
+
+    private boolean refusesWrites() {
+        return ticksOverRoom >= OVER_ROOM_TICKS;
+    }
+
+    private List<ConsumerEntry> allConsumers() {
+        Consumers known = consumers;
+        return known == null ? List.of() : known.all();
+    }
+
+    private HistoryReport nextReport(boolean fetching, @Nullable String shortage) {
+        Layout layout = catalog.layout();
+        List<ConsumerEntry> all = allConsumers();
+        if (layout != null && !all.isEmpty()) {
+            Map<Integer, ToHistory.Holdings> answers = poll.currentSince(Long.MIN_VALUE);
+            answers.put(paths.self(), holdings(0));
+            lags = new ConsumerLags(
+                    layout.highestGroup(),
+                    group -> HistorySources.holdersOf(group, layout).stream()
+                            .filter(store -> store == paths.self() || !poll.awaitsUpgrade())
+                            .toList(),
+                    answers);
+        }
+        long now = clock.now();
+        long wholeAfter = groups.values().stream()
+                .filter(group -> group.keepers > 0)
+                .mapToLong(GroupHistory::wholeAfter)
+                .max()
+                .orElse(now);
+        Lineage lineage = catalog.lineage();
+        return new HistoryReport(
+                retention.bytes(),
+                lineage.microsBetween(wholeAfter, now),
+                fetching,
+                shortage,
+                refusesWrites(),
+                all.stream()
+                        .map(consumer -> new HistoryReport.ConsumerLag(
+                                consumer.name(),
+                                consumer.pattern(),
+                                lineage.microsBetween(consumer.position().time(), now),
+                                lags.retentionUsed(consumer.position())))
+                        .toList());
     }
 
     /** Reads all files in turn, slowly, so that damage is found while another store still has a sound copy. */
@@ -441,7 +592,7 @@ public final class HistoryService {
     }
 
     private void noteUnsaved(IOException failure) {
-        if (disk.freeBytes() >= Retention.LEAST_FREE_BYTES) {
+        if (disk.freeBytes() >= Retention.LEAST_FREE_BYTES || !spareGroups.containsAll(groups.keySet())) {
             diskFailure.complete(failure);
         }
         noteFailure(failure);
@@ -456,7 +607,7 @@ public final class HistoryService {
         return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, settings));
     }
 
-    private void send(Mailbox to, ToHistory message) {
+    private void send(Mailbox to, Message message) {
         messages.execute(() -> courier.send(to, message));
     }
 }

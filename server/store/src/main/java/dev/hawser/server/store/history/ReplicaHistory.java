@@ -1,6 +1,7 @@
 package dev.hawser.server.store.history;
 
 import dev.hawser.replication.StateMachine;
+import dev.hawser.server.directory.Layout;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ public interface ReplicaHistory {
     /** Has this server keep the history of a group that has been merged into this one, and ended at that index and time. */
     void takeOver(int retiredGroup, long index, long last);
 
-    /** Tells whether other stores may still have some history that this one lacks, and hurries the fetching of that. */
-    boolean awaitsOthers();
+    /** Tells whether the stores that the layout wants for the group may still lack some history, and hurries the fetching of that. */
+    boolean awaitsOthers(Layout layout);
 
     void close();
 

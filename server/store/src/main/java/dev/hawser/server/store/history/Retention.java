@@ -1,21 +1,20 @@
 package dev.hawser.server.store.history;
 
-import dev.hawser.kernel.history.ConsumerEntry;
-import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Disk;
-import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Ends the oldest history when its time is up or its room is needed, and tells how near that each consumer is. */
+/** Ends the oldest history when its time is up or its room is needed, and tells how near that a consumer is. */
 final class Retention {
     /** The history leaves half of what it could have to the log and the checkpoints, within these bounds, and yields as those grow. */
     static final long LEAST_FREE_BYTES = 128 << 20;
@@ -41,7 +40,8 @@ final class Retention {
         this.clock = clock;
     }
 
-    void tick() throws IOException {
+    /** It is called at each tick, before {@link #trim}. */
+    void measure() {
         bytes = 0;
         for (Segment segment : segments().toList()) {
             bytes += segment.bytes();
@@ -55,25 +55,37 @@ final class Retention {
         if (wasShort && roomOnDisk >= settings.maxBytes()) {
             groups.forEach(GroupHistory::wantAllAgain);
         }
+    }
+
+    /** Takes, for each group, the time up to which its history may go for want of disk. */
+    void trim(IntToLongFunction spareThrough) throws IOException {
+        List<GroupHistory> candidates = new ArrayList<>(groups);
         while (true) {
-            GroupHistory history = groups.stream()
+            GroupHistory history = candidates.stream()
                     .filter(group -> group.oldest() != null)
-                    .min(Comparator.comparingLong(group ->
-                            Objects.requireNonNull(group.oldest()).summary().endTime()))
+                    .min(Comparator.comparingLong(Retention::endOfOldest))
                     .orElse(null);
             Segment oldest = history == null ? null : history.oldest();
-            if (history == null || oldest == null || !mustGo(oldest)) {
+            if (history == null || oldest == null || !(isOverRoom() || isPastLimits(oldest))) {
                 return;
             }
-            history.dropOldest();
-            bytes -= oldest.bytes();
+            if (isPastLimits(oldest) || endOfOldest(history) <= spareThrough.applyAsLong(history.group)) {
+                history.dropOldest();
+                bytes -= oldest.bytes();
+            } else {
+                candidates.remove(history);
+            }
         }
     }
 
-    private boolean mustGo(Segment oldest) {
+    private static long endOfOldest(GroupHistory history) {
+        Segment oldest = history.oldest();
+        return oldest == null ? Long.MAX_VALUE : oldest.summary().endTime();
+    }
+
+    private boolean isPastLimits(Segment oldest) {
         double slack = oldest.unreadTicks <= READER_TICKS ? 1.1 : 1;
-        return bytes > roomOnDisk
-                || bytes > slack * (double) settings.maxBytes()
+        return bytes > slack * (double) settings.maxBytes()
                 || ageOf(oldest) > slack * (double) settings.retentionMicros();
     }
 
@@ -84,13 +96,23 @@ final class Retention {
                 loop.wallMicros() - segment.summary().timeOfDayMicros());
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     boolean isDiskFull() {
         return roomOnDisk == 0;
     }
 
-    /** Tells whether anything older that was fetched now would soon have to go again. */
-    boolean isNearlyFull() {
-        return nearlyFills(bytes);
+    boolean isOverRoom() {
+        return bytes > roomOnDisk;
+    }
+
+    /** Returns the time up to which history is not worth fetching, since it would be the next to go, and soon. */
+    long wantedAfter() {
+        boolean isFull =
+                nearlyFills(bytes) && bytes + 2L * settings.segmentBytes() >= Math.min(roomOnDisk, settings.maxBytes());
+        return isFull ? groups.stream().mapToLong(Retention::endOfOldest).min().orElse(Long.MAX_VALUE) : 0;
     }
 
     /** The segment that has just gone counts too, since in a small room it was most of the history. */
@@ -102,34 +124,27 @@ final class Retention {
         return size >= 0.9 * (double) Math.min(roomOnDisk, settings.maxBytes());
     }
 
-    HistoryReport report(List<ConsumerEntry> consumers, Lineage lineage, boolean fetching, @Nullable String shortage) {
-        long now = clock.now();
-        long wholeAfter = groups.stream()
-                .filter(group -> group.keepers > 0)
-                .mapToLong(GroupHistory::wholeAfter)
-                .max()
-                .orElse(now);
-        List<HistoryReport.ConsumerLag> lags = new ArrayList<>();
-        for (ConsumerEntry consumer : consumers) {
-            HistoryPosition position = consumer.position();
-            long lagMicros = lineage.microsBetween(position.time(), now);
-            long unreadBytes = segments()
-                    .filter(segment -> segment.summary().highest().isAfter(position))
-                    .mapToLong(Segment::bytes)
-                    .sum();
-            long ageMicros = segments()
-                    .filter(segment -> segment.summary().endTime() > position.time())
-                    .mapToLong(this::ageOf)
-                    .max()
-                    .orElse(0);
-            double used = Math.max(
-                    (double) ageMicros / settings.retentionMicros(),
-                    (double) unreadBytes / Math.max(1, Math.min(roomOnDisk, settings.maxBytes())));
-            boolean isLost = wholeAfter != Long.MAX_VALUE && !position.covers(wholeAfter);
-            lags.add(new HistoryReport.ConsumerLag(
-                    consumer.name(), consumer.pattern(), lagMicros, isLost ? 1 : Math.min(0.99, used)));
+    /** See {@link ToHistory.Holdings#marks}. They stop short of 100%, which stands for a loss. */
+    List<Long> marks() {
+        NavigableMap<Long, Double> usedBefore = new TreeMap<>(Comparator.reverseOrder());
+        double room = (double) Math.max(1, Math.min(roomOnDisk, settings.maxBytes()));
+        long unreadBytes = 0;
+        for (Segment segment : segments()
+                .sorted(Comparator.comparing((Segment each) -> each.summary().highest())
+                        .reversed())
+                .toList()) {
+            unreadBytes += segment.bytes();
+            usedBefore.merge(segment.summary().highest().time(), unreadBytes / room, Math::max);
+            usedBefore.merge(
+                    segment.summary().endTime(), (double) ageOf(segment) / settings.retentionMicros(), Math::max);
         }
-        return new HistoryReport(bytes, lineage.microsBetween(wholeAfter, now), fetching, shortage, lags);
+        List<Long> marks = new ArrayList<>();
+        usedBefore.forEach((time, used) -> {
+            while (marks.size() < Math.min(99, (int) (100 * used))) {
+                marks.add(time);
+            }
+        });
+        return marks;
     }
 
     private Stream<Segment> segments() {

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class TimeSearch {
     private TimeSearch() {}
 
-    static ToHistory answer(ToHistory.FindTime find, GroupHistory history, boolean mayBeMended) throws IOException {
+    static ToHistory answer(ToHistory.FindTime find, GroupHistory history, boolean mayBeMended, ToHistory refusal)
+            throws IOException {
         List<GroupHistory.Run> runs = history.runs();
         ToHistory undecided = reaching(0, find, history);
-        ToHistory lacking = mayBeMended ? undecided : new ToHistory.Lacking(find.request(), history.wholeAfter());
+        ToHistory lacking = mayBeMended ? undecided : refusal;
         if (runs.isEmpty()) {
             return lacking;
         }

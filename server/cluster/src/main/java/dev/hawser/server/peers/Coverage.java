@@ -1,0 +1,75 @@
+package dev.hawser.server.peers;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * What one store has of one group's history. All stores number a group's blocks alike. {@link GroupCoverage} draws the conclusions.
+ *
+ * @param spans the oldest first
+ * @param wanted the holes that it fills if another store has their blocks. It does not want what it has no room for
+ * @param replayedThrough its own log will bring no more blocks up to this one. It is 0 unless a running replica keeps the history, and the
+ *     highest of all if none will be recorded any more
+ */
+public record Coverage(int group, List<Span> spans, List<Hole> wanted, long replayedThrough) {
+    /** The first version of the cluster's format in which stores tell of their coverage. */
+    public static final int FIRST_VERSION = 9;
+
+    /** The blocks after one sequence number, through another. They hold every commit after the start time, up to the settled time. */
+    public record Span(long after, long through, long startTime, long settled) {}
+
+    /** The blocks after one sequence number, through another. */
+    public record Hole(long after, long through) {
+        boolean overlaps(long otherAfter, long otherThrough) {
+            return Math.max(after, otherAfter) < Math.min(through, otherThrough);
+        }
+    }
+
+    public static Coverage none(int group) {
+        return new Coverage(group, List.of(), List.of(), 0);
+    }
+
+    /** Stands for the word of a store that writes version 8, and so names only a time. That is the highest of all if it has nothing. */
+    public static Coverage wholeAfter(int group, long time) {
+        long end = Long.MAX_VALUE;
+        return new Coverage(group, time == end ? List.of() : List.of(new Span(end, end, time, end)), List.of(), end);
+    }
+
+    /** Returns the time after which it has no hole, or the highest of all if it has nothing. */
+    public long wholeAfter() {
+        return spans.isEmpty() ? Long.MAX_VALUE : spans.get(spans.size() - 1).startTime;
+    }
+
+    boolean wants(long after, long through) {
+        return wanted.stream().anyMatch(hole -> hole.overlaps(after, through));
+    }
+
+    boolean hasReplayed(long sequence) {
+        return replayedThrough >= Math.max(1, sequence);
+    }
+
+    void write(ByteWriter out) {
+        out.writeVarint(group)
+                .writeList(
+                        spans,
+                        (Span span, ByteWriter list) -> list.writeVarint(span.after)
+                                .writeVarint(span.through)
+                                .writeVarint(span.startTime)
+                                .writeVarint(span.settled))
+                .writeList(
+                        wanted,
+                        (Hole hole, ByteWriter list) ->
+                                list.writeVarint(hole.after).writeVarint(hole.through))
+                .writeVarint(replayedThrough);
+    }
+
+    static Coverage read(ByteReader in) {
+        return new Coverage(
+                in.readInt(),
+                in.readList(
+                        span -> new Span(span.readVarint(), span.readVarint(), span.readVarint(), span.readVarint())),
+                in.readList(hole -> new Hole(hole.readVarint(), hole.readVarint())),
+                in.readVarint());
+    }
+}
