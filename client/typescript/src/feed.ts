@@ -38,6 +38,8 @@ export interface FeedConsumer {
 
 export const nameOf = (cluster: bigint) => hex(BigInt.asUintN(64, cluster), 16);
 
+const TIME_DIGITS = 16;
+
 export const consumersIn = ({ history, consumers, lagsMicros }: Incoming<'consumers'>): FeedConsumer[] =>
   consumers.map(({ name, pattern, identity, position: { commit } }, index) => ({
     name,
@@ -124,10 +126,26 @@ export class Feed implements AsyncIterable<FeedBatch> {
     this.#unfinished = undefined;
   }
 
-  /** Goes on with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. */
-  seekAfter(time: number): void {
+  /**
+   * Goes on at once with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. It resolves
+   * to the position to store with the copy. Unlike the time, that names the last commit before it, so that a rollback is noticed.
+   */
+  seekAfter(time: number): Promise<string> {
     if (!Number.isSafeInteger(time) || time < 0) throw new RangeError(`${time} is no cluster time.`);
     this.seek(`${this.#cluster}-${endOfTime(time)}`);
+    const named = this.#name(this.#received);
+    named.catch(() => {}); // A caller that stores no position need not wait for it.
+    return named;
+  }
+
+  /** A gateway of version 8 sends a page instead, and names no commit. */
+  async #name(after: HistoryPosition): Promise<string> {
+    const { pattern } = this.#consumer;
+    const reply = await this.#requests.ask({ kind: 'readFeed', pattern, after, maxBytes: 0 }, this.#deadlineMs);
+    const isNamed = reply.kind === 'feedPage' && reply.through.commit.startsWith(after.commit.slice(0, TIME_DIGITS));
+    const named = isNamed ? reply.through : after;
+    if (this.#received === after) [this.#received, this.#delivered] = [named, named.commit];
+    return `${this.#cluster}-${named.commit}`;
   }
 
   #requireNoRead(): void {

@@ -73,8 +73,9 @@ export class Past {
   async *history({ collection, key, since, until }: HistoryQuery): AsyncGenerator<FeedCommit> {
     const { pattern } = this;
     const { history, latest } = await this.#present();
-    const end = until ? Math.min(latest, await this.#timeAt(until)) : latest;
-    const start = since ? await this.#timeAt(since) : await this.#oldestTime();
+    const end = until ? Math.min(latest, (await this.#find(until)).time) : latest;
+    const from = since && (await this.#find(since));
+    const start = from ? (from.laterAfter ?? from.time) : await this.#startBy(Infinity);
     if (start >= end) return;
     const consumers = [{ name: 'history', serial: 0, pattern, owner: 0n, identity: '', position: after(start) }];
     const feed = new Feed(this.requests, this.deadlineMs, {
@@ -87,9 +88,11 @@ export class Past {
     });
     const matches = (change: FeedChange) =>
       (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));
+    const isInSpan = ({ time, timeOfDay }: FeedCommit) =>
+      time <= end && (!from || time > from.time || timeOfDay > since);
     const sharesWithMatches = new Set([pattern]);
     for await (const { commits, isCaughtUp } of feed) {
-      for (const commit of commits.filter(({ time }) => time <= end)) {
+      for (const commit of commits.filter(isInSpan)) {
         const changes = commit.changes.filter(matches);
         for (const { share } of changes) sharesWithMatches.add(share);
         const endsAMatch = commit.deletedShares.some((share) => key === undefined || sharesWithMatches.has(share));
@@ -101,11 +104,13 @@ export class Past {
 
   /** Starts from copies of the present. Each key that has changed since gets the object that its first later change found. */
   async snapshotAt(moment: Date | number): Promise<Snapshot> {
-    const asked = typeof moment === 'number' ? moment : await this.#timeAt(moment);
+    const asked = typeof moment === 'number' ? moment : (await this.#find(moment)).time;
     const { shares, latest } = await this.#present();
     if (!Number.isSafeInteger(asked) || asked < 0 || asked > latest + 1000 * MAX_CLOCK_ERROR_MS) {
       throw new RangeError(`${asked} is no cluster time so far. For a time of day, pass a Date.`);
     }
+    // The feed has a restore's writes, but what they found is not what the shares once held.
+    if (asked < latest) await this.#startBy(asked);
     const time = Math.min(asked, latest);
     const byId = new Map<number, ListedShare & { tree: Tree; undone: Set<Key> }>();
     const deleted = new Set<string>();
@@ -171,19 +176,22 @@ export class Past {
     return this.requests.ask({ kind: 'askPresent', pattern: this.pattern, knownVersion: 0 }, this.deadlineMs);
   }
 
-  async #timeAt(moment: Date): Promise<number> {
+  async #find(moment: Date): Promise<Incoming<'timeFound'>> {
     if (!(moment instanceof Date) || !(moment.getTime() <= Date.now() + MAX_CLOCK_ERROR_MS)) {
       throw new RangeError(`${String(moment)} is not a Date in the past.`);
     }
     // A commit's time of day is rounded down to its millisecond, and that Date must still have the commit.
     const timeOfDayMicros = Math.max(0, moment.getTime() * 1000 + 999);
     const reply = await this.requests.ask({ kind: 'findTime', timeOfDayMicros }, this.deadlineMs);
-    return (await this.#retained(reply)).time;
+    return this.#retained(reply);
   }
 
-  async #oldestTime(): Promise<number> {
+  /** Finds the time after which the history starts, and rejects if that is later than the given one. */
+  async #startBy(time: number): Promise<number> {
     const reply = await this.requests.ask({ kind: 'findTime', timeOfDayMicros: 0 }, this.deadlineMs);
-    return reply.kind === 'notRetained' ? reply.wholeAfter : 0;
+    const start = reply.kind === 'notRetained' ? reply.wholeAfter : 0;
+    if (start > time) await this.#retained(reply);
+    return start;
   }
 
   async #retained<Reply extends { kind: 'feedPage' | 'timeFound' }>(

@@ -229,6 +229,7 @@ const toProcess: ToProcess[] = [
   { kind: 'feedPage', request: 2, through: POSITION, names: new Map([[7, 'yard/A']]), records: expect.any(Uint8Array) },
   { kind: 'notRetained', request: 2, wholeAfter: 300 },
   { kind: 'timeFound', request: 2, time: 300 },
+  { kind: 'timeFound', request: 2, time: 300, laterAfter: 200 },
   {
     kind: 'present',
     request: 2,

@@ -100,7 +100,7 @@ export type ToProcess =
     }
   | { kind: 'feedPage'; request: number; through: HistoryPosition; names: Map<number, string>; records: Uint8Array }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
-  | { kind: 'timeFound'; request: number; time: number }
+  | { kind: 'timeFound'; request: number; time: number; laterAfter?: number }
   | {
       kind: 'present';
       request: number;
@@ -207,6 +207,8 @@ function readMessage(input: Reader): ToProcess {
       return { kind: 'notRetained', request: input.varint(), wholeAfter: input.varint() };
     case 84:
       return { kind: 'timeFound', request: input.varint(), time: input.varint() };
+    case 170:
+      return { kind: 'timeFound', request: input.varint(), time: input.varint(), laterAfter: input.varint() };
     case 85:
       return {
         kind: 'present',

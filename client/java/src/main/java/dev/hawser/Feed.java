@@ -39,7 +39,10 @@ public interface Feed {
     /** Has the cluster keep the position, unless it keeps a later one. Its warnings go by this, even if you keep positions yourself. Blocks. */
     void acknowledge(String position);
 
-    /** Returns the position after the last batch. */
+    /**
+     * Returns the position after the last batch. Right after {@link #seekAfter} it asks the cluster for the last commit by that time, and may
+     * then fail as {@link #next} does.
+     */
     String position();
 
     /**
@@ -49,6 +52,9 @@ public interface Feed {
      */
     void seek(String position);
 
-    /** Goes on with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. */
+    /**
+     * Goes on with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. Store the {@link
+     * #position} with the copy, and not the time, which a cluster whose volumes were rolled back uses again.
+     */
     void seekAfter(long time);
 }

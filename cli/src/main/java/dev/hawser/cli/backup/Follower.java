@@ -192,8 +192,8 @@ final class Follower implements AutoCloseable {
                 syncedNanos = System.nanoTime();
             }
             if (syncedNanos - acknowledgedNanos >= ACKNOWLEDGE_EVERY.toNanos()) {
-                progress.seekAfter(next.through().wholeTime());
-                var unused = ((FeedReader) progress).acknowledgeAsync(progress.position());
+                var unused = ((FeedReader) progress)
+                        .acknowledgeThrough(next.through().wholeTime());
                 acknowledgedNanos = nowNanos;
             }
             if (isOver) {

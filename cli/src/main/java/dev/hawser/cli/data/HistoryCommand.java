@@ -65,12 +65,17 @@ public final class HistoryCommand extends PrintingCommand {
     public Integer call() {
         try (Hawser hawser = cluster.connect()) {
             Feeds feeds = ((HawserClient) hawser).feeds();
-            var query = new HistoryQuery(Objects.requireNonNull(pattern), collection, key, null, null);
+            var query = new HistoryQuery(
+                    Objects.requireNonNull(pattern),
+                    collection,
+                    key,
+                    since == null ? null : since.timeOfDay(),
+                    until == null ? null : until.timeOfDay());
             Iterator<FeedCommit> commits = HistorySearch.run(
                             feeds,
                             query,
-                            since == null ? null : since.timeIn(hawser),
-                            until == null ? null : until.timeIn(hawser))
+                            since == null ? null : since.clusterTime(),
+                            until == null ? null : until.clusterTime())
                     .iterator();
             if (!commits.hasNext()) {
                 err().println("-- The history has no such change, as far back as it reaches.");

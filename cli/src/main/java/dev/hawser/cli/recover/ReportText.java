@@ -28,7 +28,7 @@ record ReportText(Rebuild rebuild) {
         losses.groups().forEach(group -> text.append(describe(group)));
         if (losses.groupNumbers().contains(1)) {
             text.append(
-                    "%nGroup 1 may also lack the feed's newest consumers, which would start again after the loss and not be told of it. Check 'hawser consumers' before you start them.%n"
+                    "%nGroup 1 may also lack the feed's newest consumers, so for as long as the history lasts, each new consumer starts before the loss and is told of it.%n"
                             .formatted());
         }
         section(

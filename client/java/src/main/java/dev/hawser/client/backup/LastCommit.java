@@ -29,7 +29,8 @@ final class LastCommit {
     /** Returns its time of day, or 0 if the history has no commit so early. */
     static CompletableFuture<Long> stampUpTo(long time, Feeds feeds, String pattern) {
         // A page that has expired is refused only on the word of every store, and one may be down.
-        return feeds.oldestTime().thenCompose(oldest -> new LastCommit(feeds, pattern, oldest, time).bisect());
+        return feeds.startBy(Long.MAX_VALUE)
+                .thenCompose(oldest -> new LastCommit(feeds, pattern, oldest, time).bisect());
     }
 
     private CompletableFuture<Long> bisect() {

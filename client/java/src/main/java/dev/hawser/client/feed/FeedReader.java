@@ -37,6 +37,10 @@ public final class FeedReader implements Feed {
     private @Nullable RecordedCommit unfinished;
 
     private @Nullable CompletableFuture<ToProcess> asked;
+
+    /** Whether the position is a bare time, which a rollback could give another meaning. */
+    private boolean isUnnamed;
+
     private volatile int pageBytes = LEAST_PAGE_BYTES;
 
     FeedReader(Feeds feeds, ToProcess.Consumers opened) {
@@ -93,6 +97,7 @@ public final class FeedReader implements Feed {
                             .formatted(consumer.name(), oldest),
                     oldest);
         }
+        isUnnamed = false;
         HistoryPage page = ((ToProcess.FeedPage) reply).page();
         List<FeedCommit> commits = new ArrayList<>();
         for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
@@ -126,13 +131,32 @@ public final class FeedReader implements Feed {
     }
 
     public CompletableFuture<ToProcess.Consumers> acknowledgeAsync(String position) {
-        HistoryPosition parsed = positions.parse(position);
-        return feeds.ask(number -> new ToGateway.KeepPosition(number, consumer.name(), consumer.serial(), parsed));
+        return keep(positions.parse(position));
+    }
+
+    public CompletableFuture<ToProcess.Consumers> acknowledgeThrough(long time) {
+        return keep(HistoryPosition.after(time));
+    }
+
+    private CompletableFuture<ToProcess.Consumers> keep(HistoryPosition position) {
+        return feeds.ask(number -> new ToGateway.KeepPosition(number, consumer.name(), consumer.serial(), position));
     }
 
     @Override
     public String position() {
-        return positions.format(delivered);
+        return isUnnamed ? feeds.waiter().await(this::namedPosition) : positions.format(delivered);
+    }
+
+    /** Returns the position so that it names the last commit before it. A gateway of version 8 sends a page instead, and names none. */
+    public CompletableFuture<String> namedPosition() {
+        HistoryPosition bare = delivered;
+        return feeds.asker()
+                .ask(number -> new ToGateway.ReadFeed(number, consumer.pattern(), bare, 0), ToProcess.class)
+                .thenApply(reply -> reply instanceof ToProcess.FeedPage empty
+                                && empty.page().through().unnamed().equals(bare)
+                        ? empty.page().through()
+                        : bare)
+                .thenApply(positions::format);
     }
 
     @Override
@@ -141,6 +165,7 @@ public final class FeedReader implements Feed {
     }
 
     private void seek(HistoryPosition position) {
+        isUnnamed = false;
         delivered = position;
         received = position;
         unfinished = null;
@@ -153,5 +178,6 @@ public final class FeedReader implements Feed {
             throw new IllegalArgumentException("A cluster time is not negative, unlike " + time + ".");
         }
         seek(HistoryPosition.after(time));
+        isUnnamed = true;
     }
 }

@@ -102,18 +102,26 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
 
     /** Finds the cluster time that has every commit that was stamped by a time of day. */
     public CompletableFuture<Long> timeAt(Instant timeOfDay) {
+        return find(timeOfDay).thenApply(ToProcess.TimeFound::time);
+    }
+
+    /** Also finds where the commits begin that were stamped later. */
+    public CompletableFuture<ToProcess.TimeFound> find(Instant timeOfDay) {
         long micros = Math.max(0, TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, timeOfDay)));
         if (micros > loop.wallMicros() + MAX_CLOCK_ERROR_MICROS) {
             throw new IllegalArgumentException(timeOfDay + " lies in the future.");
         }
-        return findTime(micros)
-                .thenCompose(this::requireRetained)
-                .thenApply(reply -> ((ToProcess.TimeFound) reply).time());
+        return findTime(micros).thenCompose(this::requireRetained).thenApply(ToProcess.TimeFound.class::cast);
     }
 
-    /** Finds the time after which the history is whole. */
-    public CompletableFuture<Long> oldestTime() {
-        return findTime(0).thenApply(reply -> reply instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0L);
+    /** Finds the time after which the history starts. It fails with {@link NotRetainedException} if that is later than the given one. */
+    public CompletableFuture<Long> startBy(long time) {
+        return findTime(0).thenCompose(reply -> {
+            long start = reply instanceof ToProcess.NotRetained lost ? lost.wholeAfter() : 0;
+            return start <= time
+                    ? CompletableFuture.completedFuture(start)
+                    : requireRetained(reply).thenApply(never -> start);
+        });
     }
 
     private CompletableFuture<ToProcess> findTime(long timeOfDayMicros) {

@@ -11,6 +11,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -21,21 +22,22 @@ public final class HistorySearch {
     private HistorySearch() {}
 
     public static Stream<FeedCommit> run(Feeds feeds, HistoryQuery query) {
+        return run(feeds, query, null, null);
+    }
+
+    /** Takes two cluster times, each of which counts if the query has no such time of day. */
+    public static Stream<FeedCommit> run(
+            Feeds feeds, HistoryQuery query, @Nullable Long sinceTime, @Nullable Long untilTime) {
         Instant since = query.since();
         Instant until = query.until();
         Feeds.Waiter waiter = feeds.waiter();
-        return run(
-                feeds,
-                query,
-                since == null ? null : waiter.await(() -> feeds.timeAt(since)),
-                until == null ? null : waiter.await(() -> feeds.timeAt(until)));
-    }
-
-    /** Goes by two cluster times, in place of the query's times of day. */
-    public static Stream<FeedCommit> run(Feeds feeds, HistoryQuery query, @Nullable Long since, @Nullable Long until) {
-        ToProcess.Present present = feeds.waiter().await(() -> feeds.present(query.pattern(), 0));
-        long end = until == null ? present.latest() : Math.min(present.latest(), until);
-        long start = since == null ? feeds.waiter().await(feeds::oldestTime) : since;
+        ToProcess.TimeFound from = since == null ? null : waiter.await(() -> feeds.find(since));
+        long limit = until == null
+                ? Objects.requireNonNullElse(untilTime, Long.MAX_VALUE)
+                : waiter.await(() -> feeds.timeAt(until));
+        ToProcess.Present present = waiter.await(() -> feeds.present(query.pattern(), 0));
+        long end = Math.min(present.latest(), limit);
+        long start = from == null ? startOf(feeds, sinceTime, limit) : from.laterAfter();
         if (start >= end) {
             return Stream.empty();
         }
@@ -49,6 +51,9 @@ public final class HistorySearch {
                         last -> last.filter(batch -> !batch.isCaughtUp()).map(batch -> feed.next()))
                 .flatMap(batch -> batch.orElseThrow().commits().stream())
                 .filter(commit -> commit.time() <= end)
+                .filter(commit -> from == null
+                        || commit.time() > from.time()
+                        || commit.timeOfDay().isAfter(since))
                 .<FeedCommit>map(commit -> ((RecordedCommit) commit).showingOnly(change -> matches(change, query)))
                 .filter(commit -> {
                     List<FeedChange> changes = commit.changes();
@@ -57,6 +62,12 @@ public final class HistorySearch {
                             || commit.deletedShares().stream()
                                     .anyMatch(share -> query.key() == null || sharesWithMatches.contains(share));
                 });
+    }
+
+    /** Throws if the span begins or ends before the history starts. */
+    private static long startOf(Feeds feeds, @Nullable Long since, long until) {
+        long oldest = feeds.waiter().await(() -> feeds.startBy(since == null ? until : since));
+        return since == null ? oldest : since;
     }
 
     private static boolean matches(RecordedChange change, HistoryQuery query) {

@@ -52,7 +52,11 @@ public final class Rewind implements ShareScan.Sink {
                                 .formatted(time, present.latest()));
             }
             var rewind = new Rewind(feeds, Math.min(time, present.latest()), pattern, worker);
-            return rewind.copy(new ShareScan(feeds, present.shares(), rewind.time, rewind, worker));
+            var scan = new ShareScan(feeds, present.shares(), rewind.time, rewind, worker);
+            // The feed has a restore's writes, but what they found is not what the shares once held.
+            return time >= present.latest()
+                    ? rewind.copy(scan)
+                    : feeds.startBy(time).thenCompose(start -> rewind.copy(scan));
         });
     }
 

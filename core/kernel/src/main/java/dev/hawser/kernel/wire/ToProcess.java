@@ -487,10 +487,25 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    record TimeFound(int request, long time) implements ToProcess {
+    /**
+     * Answers {@code FindTime}.
+     *
+     * @param time has every commit that was stamped by then
+     * @param laterAfter every commit that was stamped later lies after this. It is below the time only if clocks differ or have gone back
+     */
+    record TimeFound(int request, long time, long laterAfter) implements ToProcess {
+        public static final int FIRST_VERSION_WITH_TWO_TIMES = 9;
+
+        public TimeFound(int request, long time) {
+            this(request, time, time);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(84).writeVarint(request).writeVarint(time);
+            out.writeByte(laterAfter == time ? 84 : 170).writeVarint(request).writeVarint(time);
+            if (laterAfter != time) {
+                out.writeVarint(laterAfter);
+            }
         }
     }
 
@@ -569,6 +584,7 @@ public sealed interface ToProcess extends Message {
             case 91 -> new Hits(in.readInt(), in.readList(Hit::read));
             case 90 -> new Fetched(in.readInt(), in.readInt(), in.readVarint(), in.readInt(), Extract.read(in));
             case 82 -> new NotRetained(in.readInt(), in.readVarint());
+            case 170 -> new TimeFound(in.readInt(), in.readVarint(), in.readVarint());
             case 84 -> new TimeFound(in.readInt(), in.readVarint());
             case 85 ->
                 new Present(

@@ -235,6 +235,7 @@ class WireVectorsTest {
         messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));
         messages.put("notRetained", new ToProcess.NotRetained(2, 300));
         messages.put("timeFound", new ToProcess.TimeFound(2, 300));
+        messages.put("timesFound", new ToProcess.TimeFound(2, 300, 200));
         messages.put(
                 "present", new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));

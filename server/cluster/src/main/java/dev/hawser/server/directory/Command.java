@@ -625,18 +625,24 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Opens a restored cluster to everyone. */
-    record FinishRestore(long backup) implements Command {
+    /** Opens a restored cluster to everyone, at a cluster time. That is 0 in version 8. */
+    record FinishRestore(long backup, long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Provenance provenance = state.directory().provenance();
             Refusal.unless(backup != 0 && provenance.backup() == backup, "this backup is not being restored here");
-            return state.with(state.directory().with(new Provenance(Phase.SERVING, backup, provenance.startTime())));
+            return provenance.phase() == Phase.SERVING
+                    ? state
+                    : state.with(state.directory()
+                            .with(new Provenance(Phase.SERVING, backup, provenance.startTime(), null, time)));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(12).writeLong(backup);
+            out.writeByte(time == 0 ? 12 : 170).writeLong(backup);
+            if (time != 0) {
+                out.writeVarint(time);
+            }
         }
     }
 
@@ -914,7 +920,8 @@ public sealed interface Command extends Message {
             case 9 -> new Settle(in.readInt(), in.readInt(), Position.read(in));
             case 10 -> new Release(in.readInt(), in.readInt());
             case 11 -> new BeginRestore(in.readLong(), in.readVarint());
-            case 12 -> new FinishRestore(in.readLong());
+            case 12 -> new FinishRestore(in.readLong(), 0);
+            case 170 -> new FinishRestore(in.readLong(), in.readVarint());
             case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
             case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
             case 15, 16 -> PastBalancing.read(kind, in);

@@ -115,7 +115,12 @@ public final class OfflineDirectory implements SealedLog.Player {
                 before.secret(),
                 before.placement(),
                 before.history().next(),
-                new Provenance(Provenance.Phase.SERVING, before.provenance().backup(), startTime, succession),
+                new Provenance(
+                        Provenance.Phase.SERVING,
+                        before.provenance().backup(),
+                        startTime,
+                        succession,
+                        before.provenance().restoredAt()),
                 layout(before.layout(), founding, watermarks),
                 before.shares(),
                 before.readOnly(),

@@ -14,16 +14,33 @@ import org.jspecify.annotations.Nullable;
  * @param backup names the backup that the cluster is restored from, or is 0
  * @param startTime cluster time is never below this, which is the backup's time, or lies above all times of a recovered cluster
  * @param succession what it has taken over from the cluster that it was recovered from, or null if it was not
+ * @param restoredAt the time at which a restore opened this cluster or one that it was recovered from, or 0 if none has noted that
  */
 public record Provenance(
-        Phase phase, long backup, long startTime, @Nullable Succession succession) {
+        Phase phase, long backup, long startTime, @Nullable Succession succession, long restoredAt) {
+    /** The first version of the cluster's format that has {@link #restoredAt}. */
+    public static final int FIRST_VERSION_WITH_END_OF_RESTORE = 9;
+
     /** Stands in the place of the phase, and says that a succession follows. A recovered cluster always serves. */
     private static final int RECOVERED = 3;
 
     private static final int RECOVERED_WITH_HISTORY = 4;
 
+    /** Is added to any of those tags, and says that the end of a restore comes last. */
+    private static final int RESTORED = 8;
+
     public Provenance(Phase phase, long backup, long startTime) {
-        this(phase, backup, startTime, null);
+        this(phase, backup, startTime, null, 0);
+    }
+
+    /** Returns the first time of which the history tells what the shares held. Before a restore's end, it has only that restore's writes. */
+    public long pastStart() {
+        if (restoredAt > 0 || backup == 0) {
+            return restoredAt;
+        }
+        // A restore in version 8 ended some time after the backup's, which a recovery forgets. No commit has the time
+        // 1.
+        return succession == null ? startTime + 1 : 2;
     }
 
     /** Returns the clusters of which this one has everything that they have committed, or ever will. Their clients may move over. */
@@ -52,7 +69,8 @@ public record Provenance(
                                 succession.predecessors(),
                                 succession.outcomesFrom(),
                                 IdRanges.NONE,
-                                succession.lineage()));
+                                succession.lineage()),
+                        restoredAt);
     }
 
     /** How far a restore has come. */
@@ -96,26 +114,27 @@ public record Provenance(
     }
 
     void write(ByteWriter out) {
-        out.writeByte(
-                        succession == null
-                                ? phase.ordinal()
-                                : succession.lineage() == null ? RECOVERED : RECOVERED_WITH_HISTORY)
-                .writeLong(backup)
-                .writeVarint(startTime);
+        int tag = succession == null
+                ? phase.ordinal()
+                : succession.lineage() == null ? RECOVERED : RECOVERED_WITH_HISTORY;
+        out.writeByte(restoredAt == 0 ? tag : tag + RESTORED).writeLong(backup).writeVarint(startTime);
         if (succession != null) {
             succession.write(out);
+        }
+        if (restoredAt != 0) {
+            out.writeVarint(restoredAt);
         }
     }
 
     static Provenance read(ByteReader in) {
-        int tag = in.readByte();
+        int both = in.readByte();
+        int tag = both & ~RESTORED;
         ByteReader.require(tag >= 0 && tag <= RECOVERED_WITH_HISTORY, "a cluster has an unknown provenance");
-        return tag >= RECOVERED
-                ? new Provenance(
-                        Phase.SERVING,
-                        in.readLong(),
-                        in.readVarint(),
-                        Succession.read(in, tag == RECOVERED_WITH_HISTORY))
-                : new Provenance(Phase.values()[tag], in.readLong(), in.readVarint());
+        return new Provenance(
+                tag >= RECOVERED ? Phase.SERVING : Phase.values()[tag],
+                in.readLong(),
+                in.readVarint(),
+                tag >= RECOVERED ? Succession.read(in, tag == RECOVERED_WITH_HISTORY) : null,
+                both == tag ? 0 : in.readVarint());
     }
 }

@@ -118,7 +118,7 @@ public sealed interface ToHistory extends Message {
 
     /**
      * Asks how far a group's time had come at a time of day. The answer is {@code Covering}, or an empty {@code Page} that reaches so far. It
-     * reaches nowhere if the store has nothing later, and has not got to the present either.
+     * reaches nowhere if the store cannot tell yet. Its trail has the first record that was stamped later, if there is one.
      */
     record FindTime(int lane, long request, int group, long timeOfDayMicros, long present) implements ToHistory {
         @Override

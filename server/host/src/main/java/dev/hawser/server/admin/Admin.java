@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Revocation;
@@ -207,7 +208,14 @@ public final class Admin {
                         () -> answer.accept(
                                 new Order.Done("restoring", control.copy().version())),
                         call);
-            case "finish-restore" -> submit(new Command.FinishRestore(order.backup()), "restored", call);
+            case "finish-restore" -> {
+                boolean notesEnd = directory.releases().version() >= Provenance.FIRST_VERSION_WITH_END_OF_RESTORE;
+                submit(
+                        new Command.FinishRestore(
+                                order.backup(), notesEnd ? control.client().clusterTime() : 0),
+                        "restored",
+                        call);
+            }
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
     }

@@ -20,6 +20,7 @@ import dev.hawser.simulation.world.Violation;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,8 +89,20 @@ public final class FeedAudit {
         }
         audit.jobs().forEach(job -> check(job, byId.get(job.id())));
         List<String> shares = cluster.await(reader.hawser().listAsync(""), CATCH_UP_MICROS, "the shares are listed");
-        cluster.await(reader.hawser().openAsync(shares), CATCH_UP_MICROS, "the shares open")
-                .forEach(share -> compare(share, reader.hawser().snapshot()));
+        long readThrough =
+                byPosition.isEmpty() ? 0 : byPosition.lastEntry().getValue().time();
+        List<Share> opened = cluster.await(reader.hawser().openAsync(shares), CATCH_UP_MICROS, "the shares open");
+        // A straggler may still commit, so both sides are compared as of one time.
+        Snapshot snapshot = reader.hawser().snapshot();
+        Violation.require(
+                opened.isEmpty() || snapshot.time() >= readThrough,
+                () -> "the shares open at " + snapshot.time() + ", though the feed had a commit at " + readThrough);
+        cluster.await(() -> timeOf(reached) > snapshot.time(), CATCH_UP_MICROS, () -> "the feed passes the snapshot");
+        Map<Cell, String> then = new LinkedHashMap<>();
+        byPosition.values().stream()
+                .filter(commit -> commit.time() <= snapshot.time())
+                .forEach(commit -> apply(commit, then));
+        opened.forEach(share -> compare(share, snapshot, then));
         Violation.require(
                 mirror.keySet().stream().allMatch(cell -> shares.contains(cell.share)),
                 () -> "the feed lacks the deletion of a share");
@@ -187,7 +200,7 @@ public final class FeedAudit {
             requireNoneSkipped(previous, position, false);
             if (position.compareTo(reached) > 0) {
                 byPosition.put(position, commit);
-                apply(commit);
+                apply(commit, mirror);
             } else {
                 FeedCommit first = byPosition.get(position);
                 Violation.require(
@@ -210,7 +223,12 @@ public final class FeedAudit {
         return commit + " of " + commit.timeOfDay() + ": " + commit.changes() + commit.deletedShares();
     }
 
-    private void apply(FeedCommit commit) {
+    private static long timeOf(String position) {
+        int start = position.indexOf('-') + 1;
+        return HexFormat.fromHexDigitsToLong(position, start, start + 2 * Long.BYTES);
+    }
+
+    private static void apply(FeedCommit commit, Map<Cell, String> mirror) {
         for (FeedChange change : commit.changes()) {
             var cell = new Cell(change.share(), change.collection(), change.kind(), change.key());
             String held = change.kind() == FeedChange.Kind.COUNTER ? mirror.getOrDefault(cell, "0") : mirror.get(cell);
@@ -245,7 +263,7 @@ public final class FeedAudit {
         }
     }
 
-    private void compare(Share share, Snapshot snapshot) {
+    private static void compare(Share share, Snapshot snapshot, Map<Cell, String> mirror) {
         Set<String> held = new TreeSet<>();
         for (String collection : share.inspector().collections(snapshot)) {
             share.inspector()

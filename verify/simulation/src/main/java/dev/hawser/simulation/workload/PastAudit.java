@@ -10,6 +10,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Violation;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -82,6 +83,11 @@ public final class PastAudit {
         if (commit != null && commit.timeOfDay().isBefore(now)) {
             long time = cluster.await(
                     run.hawser().feeds().timeAt(commit.timeOfDay()), PATIENCE_MICROS, "a time of day is found");
+            for (FeedCommit other : commits) {
+                Violation.require(
+                        other.time() <= time || other.timeOfDay().isAfter(commit.timeOfDay()),
+                        () -> commit.timeOfDay() + " is found at " + time + ", and so lacks " + other);
+            }
             taken.add(cluster.await(
                     Rewind.to(time, "*", run.hawser().feeds(), run.loop()), PATIENCE_MICROS, "the past is read"));
         }

@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.NamePatterns;
@@ -37,7 +38,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
         } else if (request instanceof ToGateway.ReadFeed read) {
             Pages.read(exchange, layout, read, answer);
         } else if (request instanceof ToGateway.FindTime find) {
-            findTime(find, layout);
+            exchange.catalog.read(false, exchange.routes.loop(), answer.after(directory -> findTime(find, directory)));
         } else if (request instanceof ToGateway.AskPresent ask) {
             listShares(ask);
         } else if (request instanceof ToGateway.OpenFeed open) {
@@ -177,19 +178,18 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
         }
     }
 
-    private void findTime(ToGateway.FindTime find, Layout layout) {
-        List<Integer> groups = layout.dataGroups();
+    private void findTime(ToGateway.FindTime find, Directory directory) {
+        var finder = new TimeFinder(exchange, directory.layout(), directory.provenance(), find, wireVersion, answer);
+        if (find.timeOfDayMicros() == 0) {
+            finder.findStart();
+            return;
+        }
+        List<Integer> groups = directory.layout().dataGroups();
         Exchange.<ToHistory.Consumers>askEach(
                 groups,
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
-                answer.after(all -> TimeFinder.find(
-                        exchange,
-                        layout,
-                        find,
-                        group -> groups.contains(group)
-                                ? all.get(groups.indexOf(group)).last()
-                                : Long.MAX_VALUE,
-                        answer)));
+                answer.after(all -> finder.findMoment(group ->
+                        groups.contains(group) ? all.get(groups.indexOf(group)).last() : Long.MAX_VALUE)));
     }
 
     private void listShares(ToGateway.AskPresent ask) {

@@ -34,7 +34,7 @@ final class Pages {
 
     private Pages() {}
 
-    /** Answers with {@code FeedPage} or {@code NotRetained}. */
+    /** Answers with {@code FeedPage} or {@code NotRetained}. A page of no bytes only names the last commit before the position. */
     static void read(Exchange exchange, Layout layout, ToGateway.ReadFeed read, Answer<ToProcess> answer) {
         List<Integer> groups = IntStream.rangeClosed(1, layout.highestGroup())
                 .filter(group -> read.after().time() <= exchange.endTimes.getOrDefault(group, Long.MAX_VALUE))
@@ -69,8 +69,9 @@ final class Pages {
                         answer.accept(new ToProcess.NotRetained(read.request(), wholeAfter));
                         return;
                     }
-                    HistoryPage all =
-                            merge(pages.stream().map(ToHistory.Page::page).toList(), maxBytes);
+                    HistoryPage all = maxBytes == 0
+                            ? HistoryPage.empty(read.after().unnamed())
+                            : merge(pages.stream().map(ToHistory.Page::page).toList(), maxBytes);
                     HistoryPosition through =
                             all.through().naming(lastUpTo(all.through(), pages).max(unasked));
                     var reply = new ToProcess.FeedPage(

@@ -209,6 +209,13 @@ final class GroupHistory {
         return new UnsavedException(failure);
     }
 
+    /** Writes the idle batches once they have passed a time, so that the files tell by which time of day that was. */
+    void date(long time) throws IOException {
+        if (idle != null && idle.startTime() < time && time <= idle.endTime()) {
+            writeIdle();
+        }
+    }
+
     private void writeIdle() throws IOException {
         List<Block> next = new ArrayList<>();
         takeIdle(next);

@@ -354,7 +354,7 @@ public final class HistoryService {
             boolean mayBeMended = mayBeFetched(history) || mayBeReplayed(history);
             send(
                     ToHistory.ofLane(server, find.lane()),
-                    TimeSearch.answer(find, history, mayBeMended, lacking(find.request(), history)));
+                    new TimeSearch(history, find).answer(mayBeMended, lacking(find.request(), history)));
         } else if (message instanceof ToHistory.AskBlocks ask) {
             Slice blocks = historyOf(ask.group()).blocksIn(new Hole(ask.after(), ask.through()), ask.maxBytes());
             send(ToHistory.ofStore(server), new ToHistory.Blocks(ask.request(), blocks));
@@ -479,6 +479,7 @@ public final class HistoryService {
         backlog.drain();
         keepWithinRoom();
         attempt(this::scrub);
+        attempt(this::dateMerges);
         // A replica that is still fetching its checkpoint needs the network more.
         if ((unexamined.isEmpty() || loop.nowMicros() < awaitedUntilMicros) && !retention.isOverRoom()) {
             backfill.tick();
@@ -560,6 +561,16 @@ public final class HistoryService {
                                 lineage.microsBetween(consumer.position().time(), now),
                                 lags.retentionUsed(consumer.position())))
                         .toList());
+    }
+
+    /** Once a retired group's files have expired, only the survivor's can show that a time of day lies after its end. */
+    private void dateMerges() throws IOException {
+        GroupHistory survivor = groups.get(Merges.SURVIVOR);
+        for (GroupHistory other : groups.values()) {
+            if (survivor != null && !dropsBlocksOf(survivor.group)) {
+                survivor.date(other.endTime());
+            }
+        }
     }
 
     /** Reads all files in turn, slowly, so that damage is found while another store still has a sound copy. */

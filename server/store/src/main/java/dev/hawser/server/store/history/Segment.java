@@ -13,12 +13,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One file of consecutive blocks. While blocks are added, its name ends in {@code .open}. It is then <em>finished</em> with one more block,
- * which sums up the others, and that block's length, so that a start need not read it. Only the name says that a file is finished, as
+ * which sums up the others and has their {@link TimesOfDay} in place of records, and that block's length, so that a start need not read it. Only the name says that a file is finished, as
  * clients choose the last bytes of a torn one.
  */
 final class Segment {
@@ -31,7 +32,11 @@ final class Segment {
     private static final int SYNC_EVERY_BYTES = 1 << 20;
 
     /** Some blocks that are read together. */
-    record Extent(int offset, int length, Summary summary) {}
+    record Extent(int offset, int length, Summary summary, TimesOfDay times) {
+        Extent(int offset, int length, Summary block) {
+            this(offset, length, block, TimesOfDay.ofBlock(block));
+        }
+    }
 
     /** Says that a file does not hold what it should. */
     static final class DamagedException extends IOException {
@@ -48,6 +53,7 @@ final class Segment {
     private final Disk disk;
     private String name;
     private Summary summary;
+    private @Nullable TimesOfDay times;
 
     /** The length of its blocks. */
     private int bytes;
@@ -61,7 +67,8 @@ final class Segment {
     /** For how many ticks nobody has read it. */
     long unreadTicks = Integer.MAX_VALUE;
 
-    private Segment(Disk disk, String name, Summary summary, int bytes) {
+    private Segment(Disk disk, String name, Summary summary, @Nullable TimesOfDay times, int bytes) {
+        this.times = times;
         this.disk = disk;
         this.name = name;
         this.summary = summary;
@@ -71,7 +78,11 @@ final class Segment {
     /** Makes a segment whose file comes with the first {@link #append}, which must begin with this block. */
     static Segment startingWith(Disk disk, int group, Summary first) {
         return new Segment(
-                disk, String.format(Locale.ROOT, "history-%d-%016x%s", group, first.after(), OPEN), first, 0);
+                disk,
+                String.format(Locale.ROOT, "history-%d-%016x%s", group, first.after(), OPEN),
+                first,
+                TimesOfDay.NONE,
+                0);
     }
 
     /** Opens a file of an earlier run, up to its first bad block. It returns null if that leaves nothing. */
@@ -88,8 +99,11 @@ final class Segment {
                     : ByteBuffer.wrap(read(file, end, Integer.BYTES)).getInt();
             ByteReader.require(length > 0 && length < end, "a summary has the wrong length");
             byte[] last = read(file, end - length, length);
-            return new Segment(
-                    disk, name, Block.read(new ByteReader(last), last).summary(), end - length);
+            Block sum = Block.read(new ByteReader(last), last);
+            TimesOfDay times = sum.records().length() == 0
+                    ? null
+                    : TimesOfDay.read(sum.records().reader());
+            return new Segment(disk, name, sum.summary(), times, end - length);
         } catch (MalformedException damaged) {
             return null;
         }
@@ -100,7 +114,7 @@ final class Segment {
         return intact.stream()
                 .map(Extent::summary)
                 .reduce(Summary::plus)
-                .map(summary -> new Segment(disk, name, summary, endOf(intact)))
+                .map(summary -> new Segment(disk, name, summary, timesOf(intact), endOf(intact)))
                 .orElse(null);
     }
 
@@ -112,6 +126,12 @@ final class Segment {
 
     Summary summary() {
         return summary;
+    }
+
+    /** Returns null for a file that was finished in folder format 8 or before, until it has been read. */
+    @Nullable
+    TimesOfDay times() {
+        return times;
     }
 
     int bytes() {
@@ -150,6 +170,7 @@ final class Segment {
             summary = extent.offset == 0 ? extent.summary : summary.plus(extent.summary);
             extend(extents, extent);
         }
+        times = Objects.requireNonNull(times).plus(timesOf(added));
         bytes += room.size();
     }
 
@@ -190,7 +211,7 @@ final class Segment {
 
     void finish() throws IOException {
         var out = new ByteWriter();
-        new Block(summary).write(out);
+        new Block(summary, Objects.requireNonNull(times).write(new ByteWriter()).toSlice()).write(out);
         out.writeFixed32(out.size());
         try (Disk.File file = disk.open(name)) {
             file.truncate(bytes);
@@ -204,7 +225,7 @@ final class Segment {
 
     /** Copies its intact blocks up to the end of a batch into a durable, unfinished file, whose name has this prefix. */
     void copyThrough(long sequence, String prefix) throws IOException {
-        var copy = new Segment(disk, prefix + name + (isFinished() ? OPEN : ""), summary, 0);
+        var copy = new Segment(disk, prefix + name + (isFinished() ? OPEN : ""), summary, TimesOfDay.NONE, 0);
         for (Extent extent : scan(disk, name)) {
             // Only a block of idle batches can reach past the end of one.
             copy.append(read(extent).stream()
@@ -228,6 +249,7 @@ final class Segment {
     List<Extent> extents() throws IOException {
         if (extents.isEmpty()) {
             extents = scan(disk, name);
+            times = timesOf(extents);
         }
         if (endOf(extents) != bytes) {
             throw new DamagedException(this, false, null);
@@ -236,11 +258,13 @@ final class Segment {
         return extents;
     }
 
-    /** Reads all of it, only to find damage. */
+    /** Reads all of it, to find damage. */
     void verify() throws IOException {
-        if (endOf(scan(disk, name)) < bytes) {
+        List<Extent> intact = scan(disk, name);
+        if (endOf(intact) < bytes) {
             throw new DamagedException(this, false, null);
         }
+        times = timesOf(intact);
     }
 
     List<Block> read(Extent extent) throws IOException {
@@ -304,8 +328,17 @@ final class Segment {
         } else {
             Extent before = extents.get(last);
             extents.set(
-                    last, new Extent(before.offset, before.length + next.length, before.summary.plus(next.summary)));
+                    last,
+                    new Extent(
+                            before.offset,
+                            before.length + next.length,
+                            before.summary.plus(next.summary),
+                            before.times.plus(next.times)));
         }
+    }
+
+    private static TimesOfDay timesOf(List<Extent> extents) {
+        return extents.stream().map(Extent::times).reduce(TimesOfDay.NONE, TimesOfDay::plus);
     }
 
     private static int endOf(List<Extent> extents) {

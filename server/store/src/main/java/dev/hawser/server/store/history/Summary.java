@@ -31,7 +31,11 @@ record Summary(
         HistoryPosition highest,
         NavigableMap<Integer, String> names) {
     boolean isEmpty() {
-        return lowest.isAfter(highest) && names.isEmpty();
+        return !hasCommits() && names.isEmpty();
+    }
+
+    boolean hasCommits() {
+        return !lowest.isAfter(highest);
     }
 
     /** Returns a time that is no lower than any commit up to its end. */
