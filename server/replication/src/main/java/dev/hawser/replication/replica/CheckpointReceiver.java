@@ -9,6 +9,7 @@ import dev.hawser.replication.message.Message;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class CheckpointReceiver {
     private static final int MAX_PACED_SECONDS = 10;
 
     private static final int MAX_RETRIES = 20;
+    private static final long ASK_AGAIN_MICROS = 5_000;
 
     private final Context context;
     private final CheckpointFiles files;
@@ -44,6 +46,7 @@ final class CheckpointReceiver {
         final long sizeBytes;
         final boolean hurried;
         final Download download;
+        final BooleanSupplier mayReplaceLog;
         final Set<Long> awaitedOffsets = new TreeSet<>();
         long nextOffset;
         int piecesBeingWritten;
@@ -52,7 +55,8 @@ final class CheckpointReceiver {
         boolean resting;
         int retries;
 
-        Transfer(int source, Message.Offer offer, boolean hurried, Download download) {
+        Transfer(int source, Message.Offer offer, boolean hurried, Download download, BooleanSupplier mayReplaceLog) {
+            this.mayReplaceLog = mayReplaceLog;
             this.hurried = hurried;
             this.source = source;
             this.index = offer.last().index();
@@ -76,7 +80,8 @@ final class CheckpointReceiver {
         this.onDurable = onDurable;
     }
 
-    void onOffer(int leader, Message.Offer offer) {
+    /** Fetches the checkpoint at once, but restores it only when it may replace the log. */
+    void onOffer(int leader, Message.Offer offer, BooleanSupplier mayReplaceLog) {
         if (transfer != null && transfer.isOf(leader, offer)) {
             // The pieces may be waiting behind those of many other groups.
             transfer.retries = 0;
@@ -95,7 +100,7 @@ final class CheckpointReceiver {
                 leader);
         boolean overtaken = transfer != null && transfer.source == leader;
         transfer = new Transfer(
-                leader, offer, overtaken, files.download(offer.last().index()));
+                leader, offer, overtaken, files.download(offer.last().index()), mayReplaceLog);
         transfer.nextFetchMicros = context.loop.nowMicros();
         advance(transfer);
     }
@@ -139,6 +144,7 @@ final class CheckpointReceiver {
     private void advance(Transfer current) {
         current.progressAtMicros = context.listenedMicros();
         current.retries = 0;
+        boolean mayRestore = current.mayReplaceLog.getAsBoolean();
         int windowPieces = current.hurried ? HURRIED_WINDOW_PIECES : WINDOW_PIECES;
         while (current.nextOffset < current.sizeBytes
                 && current.awaitedOffsets.size() + current.piecesBeingWritten < windowPieces) {
@@ -150,7 +156,11 @@ final class CheckpointReceiver {
             current.nextOffset += context.settings.entryBytes();
         }
         if (current.awaitedOffsets.isEmpty() && current.piecesBeingWritten == 0) {
-            restore(current);
+            if (mayRestore) {
+                restore(current);
+            } else {
+                advanceAfter(ASK_AGAIN_MICROS, current);
+            }
         }
     }
 
@@ -166,10 +176,15 @@ final class CheckpointReceiver {
             current.nextFetchMicros = dueMicros + Micros.ofSeconds(1) * context.settings.entryBytes() / bytesPerSecond;
             return true;
         }
+        advanceAfter(current.nextFetchMicros - now, current);
+        return false;
+    }
+
+    private void advanceAfter(long micros, Transfer current) {
         if (!current.resting) {
             current.resting = true;
             context.loop.schedule(
-                    current.nextFetchMicros - now,
+                    micros,
                     () -> context.step(() -> {
                         current.resting = false;
                         if (current.equals(transfer)) {
@@ -177,7 +192,6 @@ final class CheckpointReceiver {
                         }
                     }));
         }
-        return false;
     }
 
     private void fetch(Transfer current, long offset) {

@@ -133,9 +133,7 @@ final class Following {
                 raft.restartAt(included);
                 var unused = raft.append(leader, term, append);
             }
-            if (player.releasesLog(included)) {
-                receiver.onOffer(leader, offer);
-            }
+            receiver.onOffer(leader, offer, () -> player.releasesLog(included));
             context.send(leader, new Message.Alive());
             return;
         }

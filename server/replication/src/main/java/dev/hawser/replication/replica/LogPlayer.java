@@ -35,7 +35,7 @@ final class LogPlayer {
     private boolean leading;
     private boolean slicePosted;
     private long toldIndex;
-    private long releasedBytes;
+    private long releasedIndex;
     private BooleanSupplier isReleased = () -> true;
 
     /** Takes a task that tells the followers how far the log is committed. */
@@ -45,6 +45,7 @@ final class LogPlayer {
         this.machine = machine;
         this.beforeCommand = base;
         this.applied = base;
+        releasedIndex = base.last().index();
     }
 
     long index() {
@@ -75,8 +76,8 @@ final class LogPlayer {
 
     /** Tells whether the machine has applied the log through the index, and no longer needs it. If not, it must be asked again. */
     boolean releasesLog(long index) {
-        if (index() >= index && releasedBytes < appliedBytes) {
-            releasedBytes = appliedBytes;
+        if (index() >= index && releasedIndex < index) {
+            releasedIndex = index();
             isReleased = machine.releaseLog();
         }
         return index() >= index && isReleased.getAsBoolean();

@@ -97,8 +97,10 @@ class KeptHistoryTest extends FeedStory {
         story.passMillis(2_000);
         write(client, 150, 2_000);
         unplugged.process().stall("disk-history", Micros.ofSeconds(600));
-        write(client, 3, 10);
+        write(client, 12, 2_000);
         unplugged.cutPower();
+        // The next leader does not know how far that log is right.
+        story.passMillis(3_000);
         mend.run();
         story.passMillis(5_000);
         write(client, 150, 2_000);
@@ -110,7 +112,7 @@ class KeptHistoryTest extends FeedStory {
         story.passMillis(70_000);
 
         assertThat(story.cluster.status().problems()).isEmpty();
-        assertThat(readAll(open(client, "billing"))).hasSize(303);
+        assertThat(readAll(open(client, "billing"))).hasSize(312);
     }
 
     @ParameterizedTest

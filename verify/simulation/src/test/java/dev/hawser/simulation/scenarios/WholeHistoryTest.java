@@ -14,17 +14,16 @@ import dev.hawser.client.feed.Rewind;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Provenance;
-import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
@@ -162,7 +161,7 @@ class WholeHistoryTest extends FeedStory {
     @Test
     void aQuietClusterServesTheRecentPastOnceAMergedGroupsHistoryHasExpired() {
         story = new Scenario(3, 3, 2);
-        restartWith(new HistorySettings(Micros.ofSeconds(10), 1 << 30));
+        restartWith(new HistorySettings(Micros.ofSeconds(3), 1 << 30));
         SimulatedClient client = withTrueClock(story.connect());
         Instant before = now(client);
         write(client, "share1", 1, 10);
@@ -170,8 +169,8 @@ class WholeHistoryTest extends FeedStory {
         operator.order("merge", Order.forGroups(1));
         operator.awaitStatus(status -> status.merge() == null);
 
-        for (int seconds = 0; seconds < 16; seconds += 2) {
-            story.passMillis(2_000);
+        for (int seconds = 0; seconds < 8; seconds++) {
+            story.passMillis(1_000);
             assertThat(catchThrowable(() -> timeAt(client, now(client).minusMillis(500))))
                     .isNull();
         }
@@ -267,8 +266,9 @@ class WholeHistoryTest extends FeedStory {
 
     /** The stores take all other servers for dead, though those hear them. */
     private Runnable deafen(List<Integer> stores) {
-        Runnable hear = Wiretap.lose(
-                story.cluster, (to, message) -> stores.contains(to.server()) && message instanceof ToServer.Alive);
+        Runnable hear = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> !stores.contains(to.server()) || to.kind() != Mailbox.Kind.SERVER);
         story.passMillis(3_000);
         return hear;
     }
