@@ -128,6 +128,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [rolling-upgrades](rolling-upgrades.md) | How does a cluster change its version while it serves? |
 | [revoking](revoking.md) | How are tokens and keys withdrawn? |
 | [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |
+| [where-the-history-is-whole](where-the-history-is-whole.md) | Who says which history the stores have between them? |
 | [history-through-recoveries](history-through-recoveries.md) | What becomes of the history in a recovery or a rollback? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |

@@ -36,7 +36,7 @@ All servers were then killed, and one disk deleted. The whole history of 1 GB la
 
 ## A consumer that is itself lost
 
-Group 1 keeps the consumers. If a recovery loses the entry that created one, its next open makes it anew, after the gap. So it misses the surviving commits that it had not read, and gets no error. The cluster cannot tell that open from the first one of a new program. It could only give every new consumer the gap's error for as long as the history lasts, and we chose not to. The report names this among what may be lost, and a consumer that seeks a position of its own is told. `FeedTest.aConsumerThatARecoveryHasLostStartsAsANewOneAndIsToldOnlyIfItHasKeptItsPosition` shows both cases.
+Group 1 keeps the consumers. If a recovery loses the entry that created one, its next open makes it anew, after the gap. So it misses the surviving commits that it had not read, and gets no error. The cluster cannot tell that open from the first one of a new program. It could only give every new consumer the gap's error for as long as the history lasts. At first we chose not to, but [now it does](bugs/a-lost-consumer-starts-anew.md).
 
 ## A new consumer beside a store that is cut off
 

@@ -58,7 +58,6 @@ Its effect on others' latency was not measured. `hawser changes` printed 35,000 
 
 ## Open
 
-- A consumer that is created while only a former holder has the oldest part may start before a hole, and then gets the error.
 - If a commit with an add was parked for long, its page reads all that was applied meanwhile.
 - A full disk has been simulated, and not tried on a real one.
 - Next for speed: keep the file open, write less often while nobody waits, and skip the sorting of records that are in order.

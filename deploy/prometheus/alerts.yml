@@ -176,7 +176,7 @@ groups:
           severity: warning
         annotations:
           summary: "{{ $labels.instance }} keeps less history than it is set to"
-          description: "Its disk is nearly full or failing. Commits go on. hawser status says which."
+          description: "Its disk is nearly full or failing. hawser status says which, and whether writes are refused for a consumer's sake."
 
       - alert: HawserManyRefusals
         expr: rate(hawser_gateway_access_total{job=~".*hawser.*", kind=~"refused_login|forbidden_request"}[5m]) > 1

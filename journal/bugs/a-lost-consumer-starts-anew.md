@@ -1,11 +1,15 @@
 # A consumer that a recovery has lost starts anew, after the gap
 
-Reports: none. Harm: wrong answer. State: open.
+Reports: K4. Harm: wrong answer. State: fixed.
 
 **Found by** the ninth check of the promises.
 
-**For users.** If a recovery accepts a loss, and a consumer of the change feed was created among the lost commits, its next `feed` makes a new consumer. That starts after the gap, with no error. The recovery's report warns of this, and a consumer that seeks to a position of its own does get the error.
+**How it showed.** If a consumer was created among the commits that a recovery lost, its next `feed` made a new one. That started after the gap, with no error.
 
 **Cause.** Consumers are kept in group 1's log. Once their creation is lost, the cluster cannot tell one from a consumer that is really new.
 
-**Options.** Every consumer that is made after such a recovery could start before the gap, and meet its error. That would fail all new consumers until the gap has left the retention. Or the application could say whether it expects its consumer to exist, which changes the API.
+**Fix.** While a recovery's gap is retained, every new consumer starts before it, and so meets its error. One that asks for the present starts at the gap's edge, since a program passes the same start each time. We did not have programs say whether they expect their consumer to exist, as the default would have stayed silent.
+
+**Cost.** Consumers that are really new get the error too, and must seek past the gap. A lost consumer that returns only after the gap has expired still passes for new.
+
+**Test.** `FeedTest.aConsumerThatARecoveryHasLostIsToldOfTheGap`.

@@ -9,3 +9,15 @@
 | `MonitoringTest.theDashboardAndTheAlertsNameOnlyMetricsThatExist` | It first creates a consumer, as one alert reads a metric that each consumer has |
 | `EndlessDeletesTest` | The history keeps deleted objects, so its cluster sets `history.size` to 32 MB beside its other short retentions. Its limits are unchanged, so it now also demands that this size holds |
 | `FeedTest.aSoleReplicaTakesItsHistoryAlongBeforeItsServerMayGo` | It removes the server, which also cuts it off, where it only drained it, and has twenty times the history |
+
+## In 0.5.0
+
+| Test | Change |
+|---|---|
+| `FeedTest.disksThatFillUpCostHistoryAndNoCommit`, `FeedBurstTest.aHistoryThatHasNoRoomIsGivenUpAndCommitsGoOn` | They demanded [the loss of unread history](../bugs/a-full-disk-drops-unread-history.md). Under new names they first remove their consumer, and demand the same as before. `KeptHistoryTest` has the case with a consumer |
+| `FeedTest.aConsumerThatARecoveryHasLostStartsAsANewOneAndIsToldOnlyIfItHasKeptItsPosition` | It demanded [the silent start](../bugs/a-lost-consumer-starts-anew.md). As `aConsumerThatARecoveryHasLostIsToldOfTheGap` it demands the error, and then all that it did before |
+| `FeedAudit` | It compares a snapshot with the feed up to that snapshot's time, and newly demands that the snapshot is as late as the feed was. See below |
+| `PastAudit` | It also demands that a time of day has every commit that was stamped by then |
+
+**Seed 53007863 (K3) was the judge's fault.** A forger's call had waited seven seconds for its id to be adopted, and committed at the time 26212002. The judge's reader had caught up at 26208001, and the snapshot was taken after that commit, but before the reader's next page.
+This was the third such straggler, so the judge no longer needs a quiet cluster for that comparison. The workload is the same. `WholeHistoryTest.theFeedAddsUpToTheSharesWhileCommitsGoOn` fails with the old judge.

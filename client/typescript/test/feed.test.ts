@@ -127,3 +127,20 @@ test('the past tells who changed a key, and what the shares held', async () => {
   await expect(auditor.snapshotAt(Date.now(), 'past/a')).rejects.toThrow('pass a Date');
   await expect(auditor.snapshotAt(noon, 'past/none')).rejects.toThrow('past/none');
 });
+
+test('the position after a seek to a time names the last commit before it', async () => {
+  const hawser = await cluster.connect();
+  const moves = (await hawser.create('sought')).counter('moves');
+  const feed = await hawser.feed('seeker', 'sought');
+  await hawser.transact((tx) => moves.add(tx, 1));
+  const { time } = hawser.snapshot();
+  await hawser.transact((tx) => moves.add(tx, 1));
+
+  const position = await feed.seekAfter(time);
+
+  expect(position).toBe(feed.position);
+  expect(position).not.toContain(endOfTime(time));
+  const resumed = await hawser.feed('seeker', 'sought');
+  resumed.seek(position);
+  expect((await untilNow(resumed)).flatMap(shown)).toEqual([['sought', 'counter', '', 1, 2]]);
+});

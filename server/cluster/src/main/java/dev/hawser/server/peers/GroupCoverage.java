@@ -53,7 +53,7 @@ public final class GroupCoverage {
                             Math.max(last.settled(), next.settled())));
             return;
         }
-        if (last != null && isGivenUp(last.through(), next.after())) {
+        if (last != null && isGivenUp(/* after= */ last.through(), /* through= */ next.after())) {
             history.clear();
         }
         history.add(next);

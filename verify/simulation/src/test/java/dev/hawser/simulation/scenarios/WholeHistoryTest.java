@@ -55,6 +55,19 @@ class WholeHistoryTest extends FeedStory {
                 .hasSize(450);
     }
 
+    /** Seed 53007863 of 0.4.0. */
+    @Test
+    void theFeedAddsUpToTheSharesWhileCommitsGoOn() {
+        SimulatedClient straggler = story.connect();
+        var moves = straggler.share("share0").counter("moves");
+        straggler.loop().every(2_000, () -> {
+            var unused = straggler.hawser().runAsync(tx -> moves.add(tx, 1));
+        });
+        story.passMillis(200);
+
+        assertThat(judge()).isNotEmpty();
+    }
+
     @Test
     void storesThatCannotHearEachOtherReportNoLossThatTheyCouldMend() {
         story = new Scenario(3, 3, 2);

@@ -1,0 +1,19 @@
+# A time given to `seekAfter` is not checked against a rollback
+
+Reports: K18. Harm: wrong answer. State: partly fixed.
+
+**Found by** a reading of the documents.
+
+**How it showed.** A program copied a snapshot, and stored its time or the feed's position after `seekAfter`. After all volumes were rolled back, the feed went on from there, and skipped the commits that had been made in place of the lost ones.
+
+**Cause.** Such a cluster uses its lost times again, and that position named no commit.
+
+**Fix.** The position after `seekAfter` now names the last commit before it, like a batch's. The client gets that name by asking for a page of no bytes.
+
+**Cost.** In Java, `position()` right after `seekAfter` waits for the cluster. In TypeScript, `seekAfter` returns a promise.
+
+**What stays.** A number that a new process brings is the same in both histories, and after a rollback with no witness the cluster has no trace of the first. To tell them apart, no start of a cluster could reuse a time, which takes a clock that is never wrong, or leaps so wide that 53 bits would soon run out.
+
+**For users.** A stored cluster time that is given to `seekAfter` after a rollback of all volumes can skip commits, so store the feed's position.
+
+**Test.** `WholeHistoryTest.thePositionAfterASeekToATimeIsRefusedAfterARollback`, and the expected failure `aBareTimeIsRefusedAfterARollback`.
