@@ -16,6 +16,7 @@
 |---|---|
 | `FeedTest.disksThatFillUpCostHistoryAndNoCommit`, `FeedBurstTest.aHistoryThatHasNoRoomIsGivenUpAndCommitsGoOn` | They demanded [the loss of unread history](../bugs/a-full-disk-drops-unread-history.md). Under new names they first remove their consumer, and demand the same as before. `KeptHistoryTest` has the case with a consumer |
 | `FeedTest.aConsumerThatARecoveryHasLostStartsAsANewOneAndIsToldOnlyIfItHasKeptItsPosition` | It demanded [the silent start](../bugs/a-lost-consumer-starts-anew.md). As `aConsumerThatARecoveryHasLostIsToldOfTheGap` it demands the error, and then all that it did before |
+| `FeedTest.aTimeOfDayBeforeAHoleThatIsAboutToBeFilledIsFound` | It demanded a wait for the earliest time of day, which asks for the history's start. The stores' coverage now answers that at once, so it demands the right answer at once, and the wait for a time a millisecond later |
 | `FeedAudit` | It compares a snapshot with the feed up to that snapshot's time, and newly demands that the snapshot is as late as the feed was. See below |
 | `PastAudit` | It also demands that a time of day has every commit that was stamped by then |
 

@@ -485,7 +485,8 @@ class FeedTest extends FeedStory {
         Runnable fetch = leaveAHoleInEachStore(client);
         story.passMillis(3_000);
 
-        var finding = client.hawser().feeds().timeAt(Instant.EPOCH);
+        assertThat(story.await(client.hawser().feeds().startBy(Long.MAX_VALUE))).isZero();
+        var finding = client.hawser().feeds().timeAt(Instant.EPOCH.plusMillis(1));
         story.passMillis(500);
         assertThat(finding).isNotDone();
 
