@@ -7,6 +7,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 |---|---|
 | **Committing** | |
 | [commit-protocol](commit-protocol.md) | How do several groups commit as one, with no coordinator to lose? |
+| [blind-writes](blind-writes.md) | Who checks a write that has read nothing? |
 | [safety-core](safety-core.md) | Which rules keep the promises, and how are they kept apart from tuning? |
 | [deleting-on-the-servers](deleting-on-the-servers.md) | Which mechanisms did not pay, and what did deleting them cost? |
 | [tunables](tunables.md) | How do hundreds of constants become 60 tunables, and what did drawing them at random find? |

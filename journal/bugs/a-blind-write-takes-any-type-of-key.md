@@ -19,6 +19,6 @@ Reports: a review. Harm: wrong answer. State: fixed.
 
 **Cost.** One round trip for a connection's first blind write to each map or set, and for each while that is empty. In TypeScript the body then starts again. An import with `--overwrite` or `--keep-existing` now opens occupied shares twice, as one without them does.
 
-**What is not checked.** An empty map has no type. So two programs that fill it at the same moment with different types both succeed, in open shares too, and each then sees its own entries. Nor is a collection of another kind an error: a name and a kind together identify one, as the guide has always said, and programs may have a queue and a map called `jobs`.
+**What is not checked.** This fix left [a race on an empty map](two-programs-give-a-map-two-types-of-key.md), and its memory [went stale](a-kept-map-skips-the-check-of-its-key-type.md). Both were fixed later. A collection of another kind is no error: a name and a kind together identify one, as the guide has always said, and programs may have a queue and a map called `jobs`.
 
 **Test.** `RemoteShareTest.soDoesABlindWriteAlsoAfterOneThatFoundTheMapEmpty` and its twin in `remote.test.ts`, `test_wrong_type_of_key` over HTTP, and `ImportExportTest.keysOfAnotherTypeThanTheMapHoldsAreRefusedBeforeAnythingIsWritten`.

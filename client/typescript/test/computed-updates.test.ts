@@ -7,6 +7,7 @@ import {
   greaterThan,
   Instant,
   lessThan,
+  MappingError,
   notEqualTo,
   type Transaction,
   type Update,
@@ -182,4 +183,15 @@ test('the leader and this library agree on every operation and pair of values', 
   );
 
   expect([...seen].sort()).toEqual(['error', 'falseGuard', 'patch']);
+});
+
+test('a number cannot replace a decimal by being returned or computed with', async () => {
+  const { hawser, share } = await start('computed/returned-decimal');
+  const fees = share.map<{ fee: Decimal | number }>('fees');
+  await hawser.transact((tx) => fees.put(tx, 'a', { fee: new Decimal('12.50') }));
+
+  for (const more of [{}, { returning: ['fee'] as const }, { add: { fee: 1 } }])
+    await expect(hawser.transact((tx) => fees.update(tx, 'a', { set: { fee: 13.5 }, ...more }))).rejects.toThrow(
+      MappingError,
+    );
 });

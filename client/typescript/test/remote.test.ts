@@ -59,15 +59,17 @@ test('so does a blind write, also after one that found the map empty', async () 
   await expect(stranger.transact((tx) => remote.set('tags', 'integer').add(tx, 1))).rejects.toThrow(/tags\/cold/);
 });
 
-test('only the first blind write to a map asks for the type of its keys', async () => {
+test('many blind writes to a map ask once for the type of its keys', async () => {
   const { owner, stranger, share, remote } = await twoOn('remote/once');
   await owner.transact((tx) => share.map('n').put(tx, 'a', 1));
-  await stranger.transact((tx) => remote.map('n').put(tx, 'b', 2));
 
   let runs = 0;
-  await stranger.transact((tx) => remote.map('n').put(tx, 'c', ++runs));
+  await stranger.transact((tx) => {
+    runs++;
+    for (const key of 'bcd') remote.map('n').put(tx, key, 2);
+  });
 
-  expect(runs).toBe(1);
+  expect(runs).toBe(2);
 });
 
 test('a reference is followed into a share that is not open', async () => {

@@ -122,6 +122,22 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(self.hawser.get("entry", **self.at(keyJson=8))["status"], 404)
         self.assertEqual([entry["key"] for entry in self.hawser.entries(**self.at(limit=1))], [7])
 
+    def test_one_commit_with_two_types_of_key(self) -> None:
+        self.assertEqual(self.hawser.commit(self.at(key=7, value=1), self.at(key="7", value=2))["status"], 400)
+
+    def test_kinds_with_one_name(self) -> None:
+        self.write(
+            *(self.at(key=["A", row], value=row) for row in (1, 2)),
+            *(self.at(kind="set", key=tag) for tag in "ab"),
+            *(self.at(kind="queue", value=job) for job in "ab"),
+            self.at(kind="counter", value=1),
+            self.at(kind="list", op="append", key="j", value=1),
+        )
+        for kind, count in (("map", 2), ("set", 2), ("queue", 2), ("counter", 1)):
+            for limit, backwards in ((1, "false"), (1, "true"), (100, "false")):
+                entries = self.hawser.entries(**self.at(kind=kind, limit=limit, backwards=backwards))
+                self.assertEqual([entry["kind"] for entry in entries], [kind] * count)
+
     def test_conditions(self) -> None:
         def count(times: int) -> None:
             with closing(Gateway()) as hawser:

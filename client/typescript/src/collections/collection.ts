@@ -1,15 +1,14 @@
 import { Program } from '../compute/program.js';
 import type { UpdateResult } from '../compute/results.js';
 import { compile, type Update } from '../compute/update.js';
-import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { NO_BYTES, patched, readFields } from '../kernel/fields.js';
 import { type Key, type KeyRange, sameBytes, withPrefix } from '../kernel/keys.js';
-import { count, type Entry, scan } from '../kernel/tree.js';
+import { count, type Entry } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { Site } from '../transaction/edits.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
-import { describeKey, keyTypeOf, prefixOf, withOtherKeys } from '../values/collection-keys.js';
+import { prefixOf } from '../values/collection-keys.js';
 import { decodeAt, difference, namesIn, objectOf, patchOf, PLAIN_FIELD } from '../values/objects.js';
 import type { Layout } from '../values/shape.js';
 import { hasParts } from '../values/values.js';
@@ -18,6 +17,7 @@ import { type Changes, copyBefore } from '../view/changes.js';
 import type { ReadContext } from '../view/snapshot.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import { ComputedUpdate, explaining } from './computed-update.js';
+import { KeyTypeCheck } from './key-type.js';
 import { guardUpdate } from './update-guard.js';
 
 /** What all collections have in common: a share, and a prefix in it. A collection holds no data, and is cheap to make. */
@@ -27,8 +27,7 @@ export abstract class SharedCollection extends Handle {
   protected readonly identity: ShareIdentity;
   protected readonly prefix: Key;
   protected readonly range: KeyRange;
-  readonly #kind: number;
-  #isKeyTypeChecked = false;
+  readonly #keyCheck: KeyTypeCheck;
 
   constructor(
     identity: ShareIdentity,
@@ -40,7 +39,7 @@ export abstract class SharedCollection extends Handle {
     super();
     this.share = identity.name;
     this.identity = identity;
-    this.#kind = kind;
+    this.#keyCheck = new KeyTypeCheck(name, kind);
     this.prefix = prefixOf(name, kind);
     this.range = withPrefix(this.prefix);
   }
@@ -52,7 +51,15 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected *changed(changes: Changes): Generator<Key> {
-    yield* this.#copyAfter(changes)?.keysChangedSince(copyBefore(changes, this.share), this.range) ?? [];
+    const after = this.#copyAfter(changes);
+    if (!after) return;
+    let isUnchanged = true;
+    for (const key of after.keysChangedSince(copyBefore(changes, this.share), this.range)) {
+      isUnchanged = false;
+      yield key;
+    }
+    // A watcher must still hear that its last keys have gone, if those of another type have taken their place.
+    if (isUnchanged) this.#keyCheck.toRead(after);
   }
 
   /** Closing a share deletes nothing, so one that is no longer open, or unavailable, has no changes. */
@@ -62,13 +69,11 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected reader(context: ReadContext): ShareReader {
-    return this.#checked(this.identity.find((name, share) => context.reader(name, share)));
+    return this.#keyCheck.toRead(this.identity.find((name, share) => context.reader(name, share)));
   }
 
   protected writer(tx: Transaction): ShareWriter {
-    const writer = this.identity.find((name, share) => tx.writer(name, share));
-    if (!this.#isKeyTypeChecked && withOtherKeys(this.#kind).length > 0) writer.loadSampleOf?.(this.prefix);
-    return this.#checked(writer);
+    return this.#keyCheck.toWrite(this.identity.find((name, share) => tx.writer(name, share)));
   }
 
   protected stored(context: ReadContext, range = this.range, limit?: number, backwards?: boolean): Entry[] {
@@ -169,7 +174,7 @@ export abstract class SharedCollection extends Handle {
     update: Update<V, R>,
   ): UpdateResult<Pick<V, R>> {
     const writer = this.writer(tx);
-    const { set, onlyIf, code } = explaining(this.share, key, () => compile<V>(update));
+    const { set, setByCode, onlyIf, code } = explaining(this.share, key, () => compile<V>(update));
     if (code.length === 0) {
       // A record that was read brings its stored forms, so it is not copied.
       const patch = this.#patchFor(tx, key, update.set ?? {});
@@ -180,6 +185,8 @@ export abstract class SharedCollection extends Handle {
       // The leader checks the type only of a field that it loads.
       const computed = namesIn(update.set ?? {}).filter((name) => program.names.includes(name));
       if (this.layout && computed.length > 0) tx.edits.remove(this.#siteOf(tx, key), writer, 'removed', computed);
+      // These go into no patch, but must fit the stored types like any that do.
+      if (namesIn(setByCode).length > 0) this.#patchFor(tx, key, setByCode);
       new ComputedUpdate(writer, key, this.layout, program, this.#patchFor(tx, key, set)).write(
         onlyIf,
         tx.results.count,
@@ -197,23 +204,6 @@ export abstract class SharedCollection extends Handle {
     if (built.length > 0) writer.getUnlessWritten(key);
     if (writer.isUnseen(key)) tx.edits.removeBlindly(site, false, names);
     return patchOf(encoded, names);
-  }
-
-  /** Keys of each type are stored apart, so a map or set that is opened with the wrong type would look empty. */
-  #checked<Reader extends ShareReader>(reader: Reader): Reader {
-    if (this.#isKeyTypeChecked) return reader;
-    const others = withOtherKeys(this.#kind);
-    const firstOf = (kind: number) => scan(reader.base.tree, withPrefix(prefixOf(this.name, kind)), 1)[0]?.key;
-    const sample = reader.samples
-      ? reader.samples.get(this.prefix)
-      : others.length > 0 && (scan(reader.base.tree, this.range, 1)[0]?.key ?? others.map(firstOf).find(Boolean));
-    if (sample && !sample.startsWith(this.prefix)) {
-      const held = keyTypeOf(sample.charCodeAt(this.prefix.length - 1));
-      const why = `'${this.name}' was opened with ${keyTypeOf(this.#kind)} keys, but holds ${held} keys.`;
-      throw new MappingError(this.share, describeKey(sample), why);
-    }
-    this.#isKeyTypeChecked = others.length === 0 || Boolean(sample);
-    return reader;
   }
 }
 

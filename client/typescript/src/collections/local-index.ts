@@ -99,6 +99,7 @@ export class Index<A, K, V> extends Handle {
 
   #moveTo(context: ReadContext): ShareReader {
     const reader = this.#source.reader(context);
+    reader.base.requireOpen(this.#source.range);
     reader.load?.(allOf(this.#source.range));
     const wasWhole = this.#leftOut.size === 0;
     for (const key of diff(this.#indexed, reader.tree, this.#source.range)) {

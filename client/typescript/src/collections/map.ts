@@ -14,6 +14,7 @@ import { type Changes, copyBefore } from '../view/changes.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 import { Filter } from './filter.js';
+import { KeyTypeCheck } from './key-type.js';
 import { Index } from './local-index.js';
 import { requireVersion, versionOf } from './versions.js';
 import { ShareIdentity } from '../view/share-identity.js';
@@ -219,8 +220,9 @@ export class SharedMap<K, V> extends SharedCollection {
  */
 export function follow<T>(context: ReadContext, ref: Ref<T>, shape?: NoInfer<Shape<T>>): T | undefined {
   const reader = new ShareIdentity(ref.share, ref.generation, true).find((name, share) => context.reader(name, share));
-  const [object, layout] = [reader.get(checkedKey(ref.key)), shape === undefined ? undefined : layoutOf(shape)];
-  if (object)
-    context.edits?.meet({ reader, collection: splitKey(ref.key)?.name ?? '', layout, key: ref.key }, object, 'read');
+  const map = splitKey(checkedKey(ref.key));
+  if (map) new KeyTypeCheck(map.name, map.kind).toRead(reader);
+  const [object, layout] = [reader.get(ref.key), shape === undefined ? undefined : layoutOf(shape)];
+  if (object) context.edits?.meet({ reader, collection: map?.name ?? '', layout, key: ref.key }, object, 'read');
   return object && decodeAt<T>(ref.share, ref.key, object, layout);
 }

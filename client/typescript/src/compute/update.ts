@@ -40,15 +40,24 @@ export interface Update<V, Returned extends keyof V = never> {
 
 const OPERATORS = { add: 'plus', max: 'max', min: 'min' } as const;
 
-/** Splits an update into the values that it sets, the values that it expects, and the code for all else. */
-export function compile<V>(update: Update<V, keyof V>): { set: object; onlyIf: object; code: Instruction[] } {
+/** Splits an update into the values that it sets, the values that it expects, and the code for all else. That sets the values which it uses. */
+export function compile<V>(update: Update<V, keyof V>): {
+  set: object;
+  setByCode: object;
+  onlyIf: object;
+  code: Instruction[];
+} {
   const [set, onlyIf, code] = [new Map<string, unknown>(), new Map<string, unknown>(), [] as Instruction[]];
+  const setByCode = new Map<string, unknown>();
   const entriesOf = (fields: object = {}) => (namesIn(fields), Object.entries(fields) as [string, unknown][]);
 
   function push(operand: unknown): void {
     if (!(operand instanceof Expression)) return void code.push({ op: 'constant', value: toQuantity(operand) });
     if (typeof operand.term !== 'string') return operate(operand.term);
-    if (set.has(operand.term)) store(operand.term, set.get(operand.term));
+    if (set.has(operand.term)) {
+      setByCode.set(operand.term, set.get(operand.term));
+      store(operand.term, set.get(operand.term));
+    }
     code.push({ op: 'load', name: keyOfText(operand.term) });
   }
 
@@ -87,5 +96,10 @@ export function compile<V>(update: Update<V, keyof V>): { set: object; onlyIf: o
     push(field(name));
     code.push({ op: 'return', name: keyOfText(name) });
   }
-  return { set: Object.fromEntries(set), onlyIf: Object.fromEntries(onlyIf), code };
+  return {
+    set: Object.fromEntries(set),
+    setByCode: Object.fromEntries(setByCode),
+    onlyIf: Object.fromEntries(onlyIf),
+    code,
+  };
 }

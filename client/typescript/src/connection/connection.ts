@@ -1,7 +1,7 @@
 import { refusalFor, RefusedError } from '../errors.js';
 import { type Refused, refused } from '../outcomes.js';
 import type { ResumePoint } from '../wire/resume-point.js';
-import { encode, NEWEST_VERSION, type ToGateway } from '../wire/to-gateway.js';
+import { encode, NEWEST_VERSION, type ToGateway, VERSION } from '../wire/to-gateway.js';
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
@@ -496,6 +496,11 @@ export class Connection {
   }
 
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {
+    // A gateway from before ranges of versions fails on the first byte of a hello, and so never compares them.
+    if (problem.text === 'unknown kind of message 120') {
+      const text = `the client speaks protocol versions ${VERSION} to ${NEWEST_VERSION}, and the gateway version 7 or older`;
+      problem = { code: 'wrongVersion', text };
+    }
     const told = { ...problem, text: `Gateway ${this.#session?.url} says: ${problem.text}` };
     if (problem.code === 'wrongCluster') return this.#onOtherCluster(told.text);
     if (refusalFor(problem).reason === 'denied') this.tokens.onRejected();

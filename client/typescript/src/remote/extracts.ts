@@ -1,6 +1,5 @@
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
-import type { Key } from '../kernel/keys.js';
 import { allOf, type Selection } from '../kernel/selection.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -29,7 +28,6 @@ const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
   readonly #places = new Map<string, Place>();
-  readonly #filled = new Map<string, Set<Key>>();
 
   constructor(private readonly requests: Requests) {}
 
@@ -70,14 +68,6 @@ export class Fetcher {
     return this.#places.get(labelOf(share));
   }
 
-  /** Returns where to note the share's collections that hold keys, whose type of key is therefore right. */
-  filledIn(share: ShareIdentity): Set<Key> {
-    if (this.#filled.size >= MAX_PLACES) this.#filled.clear();
-    const filled = this.#filled.get(labelOf(share)) ?? new Set();
-    this.#filled.set(labelOf(share), filled);
-    return filled;
-  }
-
   /** Has the next transaction that uses the share ask about it first. */
   forget(share: ShareIdentity): void {
     this.#places.delete(labelOf(share));
@@ -113,7 +103,7 @@ export class Extracts {
   of(share: ShareIdentity): Fetched {
     let fetched = this.#byShare.get(labelOf(share));
     if (!fetched) {
-      fetched = { copy: new PartialCopy(this.fetcher.filledIn(share)), place: this.fetcher.placeOf(share) };
+      fetched = { copy: new PartialCopy(), place: this.fetcher.placeOf(share) };
       this.#byShare.set(labelOf(share), fetched);
     }
     return fetched;

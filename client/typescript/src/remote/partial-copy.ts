@@ -6,8 +6,6 @@ import type { Tree } from '../kernel/tree.js';
 import { applyChange, readChange } from '../kernel/writes.js';
 import { prefixOf, splitKey } from '../values/collection-keys.js';
 
-const MAX_FILLED = 1024;
-
 /** The ranges of a share that have been fetched, all as of one time. */
 export class PartialCopy {
   /** It lacks the objects of the other ranges, which does not mean that there are none. */
@@ -19,12 +17,9 @@ export class PartialCopy {
   /** In order, and joined where they touch. */
   #ranges: KeyRange[] = [];
 
-  /** @param filled the prefixes of the collections that the connection has seen to hold keys */
-  constructor(private readonly filled: Set<Key>) {}
-
   /** Tells whether a write must first find out which type of key its map or set has. */
   lacksSampleOf(prefix: Key): boolean {
-    return !this.filled.has(prefix) && !this.#read.has(prefix);
+    return !this.#read.has(prefix);
   }
 
   add(range: KeyRange, objects: Uint8Array, sample: Key): void {
@@ -33,8 +28,6 @@ export class PartialCopy {
       const prefix = prefixOf(asked.name, asked.kind);
       this.#read.add(prefix);
       if (sample) this.samples.set(prefix, sample);
-      if (this.filled.size >= MAX_FILLED) this.filled.clear();
-      if (objects.length > 0 || sample.startsWith(prefix)) this.filled.add(prefix);
     }
     this.tree = new Reader(objects).all(readChange).reduce(applyChange, this.tree);
     const before = this.#ranges.filter(({ to }) => to < range.from);

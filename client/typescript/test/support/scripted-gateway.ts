@@ -61,6 +61,19 @@ export class ScriptedGateway {
     return { gateway, hawser, shares, yard: yard!, ship: ship! };
   }
 
+  /** Connects to a gateway that answers as release 0.3.0 does, and returns why that failed within a second. */
+  static async failureAtOldRelease(): Promise<unknown> {
+    vi.useFakeTimers();
+    onTestFinished(() => void vi.useRealTimers());
+    const gateway = new ScriptedGateway();
+    let failure: unknown;
+    Hawser.connect(['old:1'], { openSocket: () => gateway.#accept() }).catch((error) => (failure = error));
+    await vi.advanceTimersByTimeAsync(0);
+    await gateway.#say(new Writer().byte(2).byte(0).string('unknown kind of message 120'));
+    await vi.advanceTimersByTimeAsync(1000);
+    return failure;
+  }
+
   /** The view that the process asked to resume from. */
   get resumedView(): number {
     return this.sent('hello')[0]!.view;

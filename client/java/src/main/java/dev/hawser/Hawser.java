@@ -90,7 +90,7 @@ public interface Hawser extends AutoCloseable {
      * Finds a share without opening it, so nothing of it is downloaded. Blocks. The result holds nothing, and needs no closing.
      *
      * <p>Its collections work in transactions and in {@link #fetch}. Each read of a key, or of a page of a range, takes a round trip to the
-     * share's leader, and a blind write takes none. In a transaction these reads are of its snapshot, and are checked like any other.
+     * share's leader, and a transaction's blind writes share one. In a transaction these reads are of its snapshot, and are checked like any other.
      * Snapshots and watchers need the share open. While it is, transactions read the local copy.
      *
      * @throws NoSuchShareException if it was never created, or has been deleted
@@ -260,7 +260,8 @@ public interface Hawser extends AutoCloseable {
      * <p>Ending the future early, or a stage that depends on it, stops the transaction with nothing written. That goes for {@code
      * cancel}, {@code orTimeout}, {@code completeOnTimeout} and {@code complete}. While a commit is under way it is too late: {@code
      * cancel} returns false, a timeout does not fire, and the future gets the outcome. If that commit loses, the body does not run again,
-     * and the future ends as was asked. A {@code get} that times out stops nothing, so cancel the future after it.
+     * and the future ends as was asked. If it wins, no stage can be ended early any more, so give later work a timeout of its own.
+     * A {@code get} that times out stops nothing, so cancel the future after it.
      */
     default <T extends @Nullable Object> CompletableFuture<Outcome<T>> transactAsync(Function<Transaction, T> body) {
         return transactAsync(TransactionOptions.DEFAULT, body);

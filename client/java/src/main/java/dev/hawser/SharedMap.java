@@ -42,7 +42,10 @@ public interface SharedMap<K, V> extends SharedCollection {
      */
     void put(Transaction tx, K key, V value);
 
-    /** Sets the value, and keeps nothing of the object that is there. The records in it that the application built count as new. Blind. */
+    /**
+     * Sets the value, which takes nothing from the object that is there. The records in it that the application built count as new. To the
+     * transaction's other writes, the old object counts as deleted. Blind.
+     */
     void overwrite(Transaction tx, K key, V value);
 
     /** Removes the value, if there is one. Blind. */

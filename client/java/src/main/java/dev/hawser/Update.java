@@ -22,7 +22,7 @@ public final class Update {
     private static final Update NOTHING = new Update(List.of(), Collections.emptyMap(), List.of(), List.of());
 
     private final List<Step> steps;
-    private final Map<String, @Nullable Object> guards;
+    private final Map<String, List<@Nullable Object>> guards;
     private final List<Expression.Comparison> comparisons;
     private final List<String> returnedFields;
 
@@ -31,7 +31,7 @@ public final class Update {
 
     private Update(
             List<Step> steps,
-            Map<String, @Nullable Object> guards,
+            Map<String, List<@Nullable Object>> guards,
             List<Expression.Comparison> comparisons,
             List<String> returnedFields) {
         this.steps = steps;
@@ -83,14 +83,14 @@ public final class Update {
     /**
      * Requires a field to be read as this value just before the update, in whatever form it is stored. Records and collections are
      * compared by their contents, and other values by {@code equals}. A field that an older version of the record never wrote equals
-     * null, and also the default that it is read as.
+     * null, and also the default that it is read as. If a field has several guards, all must hold.
      */
     public Update onlyIf(String field, @Nullable Object expected) {
         if (expected instanceof Expression other) {
             return onlyIf(Expression.field(field).equalTo(other));
         }
-        Map<String, @Nullable Object> more = new LinkedHashMap<>(guards);
-        more.put(field, expected);
+        Map<String, List<@Nullable Object>> more = new LinkedHashMap<>(guards);
+        more.merge(field, Collections.singletonList(expected), Update::with);
         return new Update(steps, Collections.unmodifiableMap(more), comparisons, returnedFields);
     }
 
@@ -117,7 +117,7 @@ public final class Update {
     }
 
     /** Returns the expected values, by field. */
-    public Map<String, @Nullable Object> guards() {
+    public Map<String, List<@Nullable Object>> guards() {
         return guards;
     }
 
@@ -129,7 +129,7 @@ public final class Update {
         return returnedFields;
     }
 
-    private static <T> List<T> with(List<T> first, List<T> second) {
+    private static <T extends @Nullable Object> List<T> with(List<T> first, List<T> second) {
         List<T> both = new ArrayList<>(first);
         both.addAll(second);
         return Collections.unmodifiableList(both);

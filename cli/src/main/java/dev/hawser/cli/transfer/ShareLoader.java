@@ -5,8 +5,8 @@ import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
-import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.raw.ShareWriter;
@@ -136,11 +136,12 @@ public final class ShareLoader {
                 KeyRange range = InOrder.rangeOf(collection, key);
                 if (collection != null && held.pages().firstIn(collection.range()) == null) {
                     // What is loaded may have both types itself, and an interrupted run have written only one.
-                    KeyTypes.require(
-                            share.name(),
-                            collection,
-                            collection.firstOfOtherType(other ->
-                                    wanted.firstIn(other) == null ? held.pages().firstIn(other) : null));
+                    new KeyTypeCheck(collection)
+                            .require(
+                                    share.name(),
+                                    collection.firstOfOtherType(other -> wanted.firstIn(other) == null
+                                            ? held.pages().firstIn(other)
+                                            : null));
                 }
                 boolean isOrdered = collection != null
                         && (collection.kind() == CollectionKind.LIST || collection.kind() == CollectionKind.QUEUE);

@@ -69,7 +69,7 @@ public final class Connector {
             });
             client.afterClose(() -> awaitThreads(released));
             return client;
-        } catch (RuntimeException tokenSupplierFailed) {
+        } catch (Throwable tokenSupplierFailed) {
             ClientLoops.release(loop);
             throw tokenSupplierFailed;
         }

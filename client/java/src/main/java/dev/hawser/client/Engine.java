@@ -79,8 +79,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
-        leases = new Leases(loop, inbox, connection::send, questions::fetch, ids::newToken);
-        fetcher = new Fetcher(questions::fetch, mayBlock);
+        leases = new Leases(loop, inbox, connection::send, questions.fetchSender(0), ids::newToken);
+        fetcher = new Fetcher(questions::fetchSender, mayBlock);
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, fetcher, completions);
         bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
     }

@@ -25,7 +25,6 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
-import dev.hawser.client.collections.Ranges;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
@@ -35,7 +34,6 @@ import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
@@ -80,7 +78,7 @@ public final class HawserClient implements Hawser {
         this.mayBlock = mayBlock;
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
-        feeds = new Feeds(loop, engine.questions::ask, engine.questions::fetch, this::await);
+        feeds = new Feeds(loop, engine.questions::ask, engine.questions.fetchSender(0), this::await);
         engine.inbox.post(engine.connection::start);
     }
 
@@ -112,42 +110,43 @@ public final class HawserClient implements Hawser {
 
     @Override
     public List<Share> open(List<String> names) {
-        return awaitOpening(names, KeyRanges.ALL, false);
+        return awaitOpening(() -> engine.questions.open(names, false));
     }
 
     @Override
     public CompletableFuture<List<Share>> openAsync(List<String> names) {
-        return startOpening(names, KeyRanges.ALL, false);
+        return startOpening(engine.questions.open(names, false));
     }
 
     @Override
     public Share open(String name, Range range, Range... more) {
-        return awaitOpening(List.of(name), keysOf(range, more), false).get(0);
+        return awaitOpening(() -> openRanges(name, range, more)).get(0);
     }
 
     @Override
     public CompletableFuture<Share> openAsync(String name, Range range, Range... more) {
-        CompletableFuture<List<Share>> opening = startOpening(List.of(name), keysOf(range, more), false);
+        CompletableFuture<List<Share>> opening = startOpening(openRanges(name, range, more));
         return closingIfAbandoned(opening, opening.thenApply(shares -> shares.get(0)));
     }
 
-    private static KeyRanges keysOf(Range range, Range... more) {
-        return Ranges.keysOf(Stream.concat(Stream.of(range), Stream.of(more)).toList());
+    private CompletableFuture<List<Share>> openRanges(String name, Range range, Range... more) {
+        return engine.questions.openRanges(
+                name, Stream.concat(Stream.of(range), Stream.of(more)).toList());
     }
 
     @Override
     public List<Share> create(List<String> names) {
-        return awaitOpening(names, KeyRanges.ALL, true);
+        return awaitOpening(() -> engine.questions.open(names, true));
     }
 
     @Override
     public CompletableFuture<List<Share>> createAsync(List<String> names) {
-        return startOpening(names, KeyRanges.ALL, true);
+        return startOpening(engine.questions.open(names, true));
     }
 
-    private List<Share> awaitOpening(List<String> names, KeyRanges ranges, boolean create) {
+    private List<Share> awaitOpening(Supplier<CompletableFuture<List<Share>>> start) {
         requireMayBlock();
-        CompletableFuture<List<Share>> opening = engine.questions.open(names, ranges, create);
+        CompletableFuture<List<Share>> opening = start.get();
         try {
             return awaitOrder(() -> opening);
         } catch (UnavailableException perhapsInterrupted) {
@@ -156,8 +155,7 @@ public final class HawserClient implements Hawser {
         }
     }
 
-    private CompletableFuture<List<Share>> startOpening(List<String> names, KeyRanges ranges, boolean create) {
-        CompletableFuture<List<Share>> opening = engine.questions.open(names, ranges, create);
+    private CompletableFuture<List<Share>> startOpening(CompletableFuture<List<Share>> opening) {
         return closingIfAbandoned(opening, orderOffLoop(opening));
     }
 

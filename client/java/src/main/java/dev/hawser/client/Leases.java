@@ -163,7 +163,7 @@ final class Leases {
         }
 
         private ShareReader share(ReadContext context) {
-            return Raw.reader(context, entry.target().asRemote());
+            return entry.reader(context);
         }
 
         private void keep() {

@@ -3,17 +3,21 @@ package dev.hawser.client;
 import dev.hawser.HawserException;
 import dev.hawser.Match;
 import dev.hawser.NoSuchShareException;
+import dev.hawser.Range;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
 import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.collections.Ranges;
 import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.raw.InsideBody;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.ReturnedFields;
+import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
@@ -77,7 +81,7 @@ final class Questions {
         this.openings = openings;
     }
 
-    CompletableFuture<List<Share>> open(List<String> names, KeyRanges ranges, boolean create) {
+    CompletableFuture<List<Share>> open(List<String> names, boolean create) {
         List<String> copied = List.copyOf(names);
         return ifSendable(
                 copied,
@@ -85,8 +89,37 @@ final class Questions {
                     if (create && !copied.isEmpty()) {
                         create(copied, result);
                     } else {
-                        openings.open(copied, ranges, false, timeoutMicros, result);
+                        openings.open(copied, KeyRanges.ALL, false, timeoutMicros, result);
                     }
+                }));
+    }
+
+    /** Opens all of a collection whose keys have another form than its bounds, so that a read with those throws. */
+    CompletableFuture<List<Share>> openRanges(String name, List<Range> ranges) {
+        KeyRanges asked = Ranges.keysOf(ranges);
+        List<KeyTypeCheck> checks = Ranges.checksOf(ranges);
+        return ifSendable(
+                List.of(name),
+                () -> onLoop(result -> {
+                    long deadlineMicros = loop.nowMicros() + timeoutMicros;
+                    var needed = CompletableFuture.completedFuture(asked);
+                    for (KeyTypeCheck check : checks) {
+                        Selection probe = Selection.of(KeyTypeCheck.probeOf(check.keys));
+                        needed = needed.thenCombine(
+                                fetchSender(0).fetch(name, ToGateway.Fetch.ANY_GENERATION, 0, false, probe),
+                                (keys, fetched) ->
+                                        check.accepts(fetched.extract().sample())
+                                                ? keys
+                                                : keys.union(KeyRanges.of(List.of(check.keys.range()))));
+                    }
+                    var unused = needed.whenComplete((keys, failure) -> {
+                        if (failure != null) {
+                            result.completeExceptionally(unwrapped(failure));
+                        } else if (!result.isDone()) {
+                            openings.open(
+                                    List.of(name), keys, false, Math.max(1, deadlineMicros - loop.nowMicros()), result);
+                        }
+                    });
                 }));
     }
 
@@ -137,15 +170,16 @@ final class Questions {
                 .thenApply(reply -> List.copyOf(reply.names()));
     }
 
-    CompletableFuture<ToProcess.Fetched> fetch(
-            String share, long generation, long time, boolean latest, Selection selection) {
-        return ifSendable(
+    /** Returns a sender of fetches that wait for so long, or for the connection's deadline if that is longer. */
+    Fetcher.Sender fetchSender(long patienceMicros) {
+        return (share, generation, time, latest, selection) -> ifSendable(
                 List.of(share),
                 () -> ask(
                         number -> new ToGateway.Fetch(number, share, generation, time, latest, selection),
                         ToProcess.Fetched.class,
                         problem -> toException(problem, share),
-                        () -> true));
+                        () -> true,
+                        Math.max(timeoutMicros, patienceMicros)));
     }
 
     private static HawserException toException(Problem problem, String share) {
@@ -266,7 +300,8 @@ final class Questions {
                         number -> new ToGateway.Locate(number, name),
                         ToProcess.Located.class,
                         problem -> toException(problem, name),
-                        () -> true));
+                        () -> true,
+                        timeoutMicros));
     }
 
     Order<String> admin(String command, String arguments) {
@@ -330,18 +365,19 @@ final class Questions {
     /** Once the call has ended, its order takes no new ticket, with which it could follow a later one. */
     private <R extends ToProcess> CompletableFuture<R> order(
             CompletableFuture<?> call, IntFunction<ToGateway> message, Class<R> replyType) {
-        return ask(message, replyType, Problems::toException, () -> !call.isDone());
+        return ask(message, replyType, Problems::toException, () -> !call.isDone(), timeoutMicros);
     }
 
     <R extends ToProcess> CompletableFuture<R> ask(IntFunction<ToGateway> message, Class<R> replyType) {
-        return ask(message, replyType, Problems::toException, () -> true);
+        return ask(message, replyType, Problems::toException, () -> true, timeoutMicros);
     }
 
     private <R extends ToProcess> CompletableFuture<R> ask(
             IntFunction<ToGateway> message,
             Class<R> replyType,
             Function<Problem, HawserException> toException,
-            BooleanSupplier isWanted) {
+            BooleanSupplier isWanted,
+            long patienceMicros) {
         return onLoop(result -> {
             Requests.Request request = requests.send(
                             message,
@@ -350,7 +386,7 @@ final class Questions {
                             problem -> result.completeExceptionally(toException.apply(problem)))
                     .retryOnlyWhile(isWanted);
             Timer deadline = loop.schedule(
-                    timeoutMicros,
+                    patienceMicros,
                     () -> result.completeExceptionally(
                             new UnavailableException("No answer came in time. " + request.obstacle())));
             result.whenComplete((reply, failure) -> {

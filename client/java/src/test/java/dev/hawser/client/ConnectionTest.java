@@ -12,6 +12,7 @@ import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,20 @@ class ConnectionTest extends ClientStory {
         assertThat(gateway.take(ToGateway.ListShares.class).request()).isEqualTo(request);
         gateway.send(new ToProcess.ShareNames(request, List.of("yard")));
         assertThat(done(listing)).containsExactly("yard");
+    }
+
+    @Test
+    void aGatewayThatCannotReadTheHelloIsNamedAsTooOld() {
+        gateway.answering = false;
+        HawserClient early = start(List.of("old:1"), false);
+
+        gateway.send(new ToProcess.Goodbye(new Problem(Problem.Code.MALFORMED, "unknown kind of message 120")));
+        loop.settle();
+
+        assertThat(early.connected())
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContainingAll(Versions.CLIENT.toString(), "version 7 or older");
     }
 
     @Test

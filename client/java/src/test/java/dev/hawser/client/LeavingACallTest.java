@@ -8,6 +8,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -71,6 +72,36 @@ class LeavingACallTest extends ClientStory {
                 .isInstanceOfSatisfying(
                         Outcome.Committed.class,
                         committed -> assertThat(committed.value()).isEqualTo("job"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("ways")
+    void aStageThatWaitsForItsThreadGetsTheCommitWheneverItsCallerTriesToLeave(Consumer<CompletableFuture<?>> leave) {
+        showJob(101);
+        List<Runnable> waiting = new ArrayList<>();
+        var call = take();
+        var early = call.thenApplyAsync(outcome -> outcome, waiting::add);
+        Attempt attempt = submitted();
+
+        leave.accept(early);
+        commit(attempt, 102);
+        Outcome<String> outcome = done(call);
+        var late = call.thenApplyAsync(same -> same, waiting::add);
+        leave.accept(early);
+        leave.accept(late);
+        waiting.forEach(Runnable::run);
+
+        assertThat(early).isCompletedWithValue(outcome);
+        assertThat(late).isCompletedWithValue(outcome);
+    }
+
+    @Test
+    void aStageOfACallThatWroteNothingCanStillBeEnded() {
+        var call = client.transactAsync(tx -> "nothing");
+        var stuck = call.thenCompose(outcome -> new CompletableFuture<String>());
+        done(call);
+
+        assertThat(stuck.cancel(true)).isTrue();
     }
 
     @Test

@@ -43,6 +43,21 @@ class WatchersTest extends ClientStory {
     }
 
     @Test
+    void aBusyWatcherHearsTheLastCommitsOfEachShareThatIsDeleted() {
+        gateway.send(new ToProcess.Deleted(List.of(YARD)), end(101));
+        gateway.send(entry(BERTH, 102, foreign(8), put("b", "x")), end(102));
+        gateway.send(new ToProcess.Deleted(List.of(BERTH)), end(103));
+
+        runWatcher();
+
+        assertThat(told)
+                .flatExtracting(Changes::commits)
+                .extracting(Commit::time)
+                .containsExactly(102L);
+        assertThat(told).flatExtracting(Changes::deletedShares).containsExactly("yard", "berth");
+    }
+
+    @Test
     void aWatcherStartsWithEverythingAndThenGetsWholeCommitsInOrder() {
         gateway.send(
                 entry(YARD, 101, foreign(9), put("a", "x")),

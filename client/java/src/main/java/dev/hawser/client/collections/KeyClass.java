@@ -4,6 +4,9 @@ import dev.hawser.MappingException;
 import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
+import dev.hawser.client.raw.KeyTypeCheck;
+import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KeyType;
@@ -16,7 +19,6 @@ import java.time.LocalTime;
 import java.time.YearMonth;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,7 +30,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A Java class that can serve as a key, and how it is stored. A key is taken apart into strings, longs and UUIDs, which
@@ -40,18 +41,15 @@ final class KeyClass<K> {
             new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
     private static final Map<Class<?>, Splitter> SCALARS = Map.ofEntries(
-            Map.entry(String.class, new Scalar(KeyType.STRING, key -> (String) key, part -> (String) part)),
-            Map.entry(UUID.class, new Scalar(KeyType.UUID, key -> (UUID) key, part -> (UUID) part)),
-            Map.entry(Long.class, new Scalar(KeyType.INTEGER, key -> ((Number) key).longValue(), part -> (Long) part)),
-            Map.entry(
-                    Integer.class,
-                    new Scalar(
-                            KeyType.INTEGER, key -> ((Number) key).longValue(), part -> Math.toIntExact((Long) part))),
-            Map.entry(LocalDate.class, text(key -> dated(key.toString()), LocalDate::parse)),
-            Map.entry(LocalDateTime.class, text(key -> dated(key.toString()), LocalDateTime::parse)),
-            Map.entry(YearMonth.class, text(key -> dated(key.toString()), YearMonth::parse)),
-            Map.entry(LocalTime.class, text(Object::toString, LocalTime::parse)),
-            Map.entry(Instant.class, text(key -> dated(INSTANT.format((Instant) key)), Instant::parse)));
+            Map.entry(String.class, new Scalar(KeyType.STRING, Form.ANY, key -> (String) key, part -> (String) part)),
+            Map.entry(UUID.class, new Scalar(KeyType.UUID, Form.ANY, key -> (UUID) key, part -> (UUID) part)),
+            Map.entry(Long.class, whole(part -> (Long) part)),
+            Map.entry(Integer.class, whole(part -> Math.toIntExact((Long) part))),
+            Map.entry(LocalDate.class, text(Form.DATE, key -> dated(key.toString()), LocalDate::parse)),
+            Map.entry(LocalDateTime.class, text(Form.TIME, key -> dated(key.toString()), LocalDateTime::parse)),
+            Map.entry(YearMonth.class, text(Form.DATE, key -> dated(key.toString()), YearMonth::parse)),
+            Map.entry(LocalTime.class, text(Form.TIME, Object::toString, LocalTime::parse)),
+            Map.entry(Instant.class, text(Form.TIME, key -> dated(INSTANT.format((Instant) key)), Instant::parse)));
 
     private static final ByClass<KeyClass<?>> BY_CLASS = new ByClass<>() {
         @Override
@@ -62,10 +60,14 @@ final class KeyClass<K> {
 
     private final Class<K> type;
     private final Splitter splitter;
+    private final List<Scalar> scalars;
+    private final boolean hasTime;
 
     private KeyClass(Class<K> type) {
         this.type = type;
         splitter = splitterOf(type, List.of());
+        scalars = splitter.scalars().toList();
+        hasTime = scalars.stream().anyMatch(scalar -> scalar.form() == Form.TIME);
     }
 
     @SuppressWarnings("unchecked")
@@ -77,14 +79,48 @@ final class KeyClass<K> {
         return splitter instanceof Scalar scalar ? scalar.stored() : KeyType.TUPLE;
     }
 
-    /** Many classes are stored as strings or as tuples. Reading one key shows whether a date or a record is the right one. */
-    void check(CollectionKey collection, Supplier<@Nullable Key> sample) {
-        if (stored() == KeyType.TUPLE || TemporalAccessor.class.isAssignableFrom(type)) {
-            Key first = sample.get();
-            if (first != null) {
-                in(collection, first);
+    /** Many classes are stored as strings or as tuples, so that only a key's form shows whether a date or a record is the right one. */
+    boolean hasOwnForm() {
+        return stored() == KeyType.TUPLE || scalars.get(0).form() != Form.ANY;
+    }
+
+    /** The check builds no key, since a constant that this version lacks, or a value that it rejects, is no sign of another type. */
+    KeyTypeCheck checkFor(CollectionKey collection) {
+        return new KeyTypeCheck(
+                collection, hasOwnForm() ? sample -> explaining(sample, () -> partsOf(collection, sample)) : null);
+    }
+
+    /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */
+    Key locate(Supplier<ShareReader> reader, CollectionKey collection, K key) {
+        Key stored = store(collection, key);
+        if (!hasTime || holds(reader.get(), stored, false)) {
+            return stored;
+        }
+        ShareReader share = reader.get();
+        for (int precision : TimeSpellings.PRECISIONS) {
+            List<Object> parts = new ArrayList<>();
+            splitter.split(key, parts);
+            for (int i = 0; i < parts.size(); i++) {
+                if (scalars.get(i).form() == Form.TIME) {
+                    parts.set(i, TimeSpellings.with(precision, (String) parts.get(i)));
+                }
+            }
+            Key other = collection.prefix().plus(stored().encode(splitter instanceof Scalar ? parts.get(0) : parts));
+            if (!other.equals(stored)
+                    && other.length() <= Key.MAX_BYTES
+                    && holds(share, other, true)
+                    && share.get(other) != null) {
+                var unused = in(collection, other);
             }
         }
+        return stored;
+    }
+
+    private static boolean holds(ShareReader share, Key key, boolean matters) {
+        return (share instanceof ShareWriter writer
+                        ? writer.look(key, any -> matters)
+                        : share.base().contents().get(key))
+                != null;
     }
 
     /** Returns the key under which the collection stores this one. */
@@ -101,14 +137,27 @@ final class KeyClass<K> {
     /** Undoes {@link #store}. */
     @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
     K in(CollectionKey collection, Key stored) {
+        return (K) explaining(
+                stored, () -> splitter.join(partsOf(collection, stored).iterator()));
+    }
+
+    /** Takes a stored key apart, and throws unless its parts have the number, types and forms of this class's. */
+    private List<?> partsOf(CollectionKey collection, Key stored) {
+        Object entry = collection.entryOf(stored);
+        List<?> parts = entry instanceof List<?> tuple ? tuple : List.of(entry);
+        if (parts.size() != scalars.size()) {
+            throw new IllegalArgumentException(
+                    "It has too " + (parts.size() < scalars.size() ? "few" : "many") + " parts.");
+        }
+        for (int i = 0; i < parts.size(); i++) {
+            scalars.get(i).requireForm(parts.get(i));
+        }
+        return parts;
+    }
+
+    private Object explaining(Key stored, Supplier<Object> reading) {
         try {
-            Object entry = collection.entryOf(stored);
-            Iterator<?> parts = (entry instanceof List<?> tuple ? tuple : List.of(entry)).iterator();
-            Object key = splitter.join(parts);
-            if (parts.hasNext()) {
-                throw new IllegalArgumentException("It has too many parts.");
-            }
-            return (K) key;
+            return reading.get();
         } catch (RuntimeException e) {
             throw new MappingException(
                     "The key " + CollectionKey.describe(stored) + " is no " + type.getSimpleName() + ": " + e, e);
@@ -124,6 +173,7 @@ final class KeyClass<K> {
             Map<String, Object> byName = new HashMap<>();
             Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
             return text(
+                    Form.ANY,
                     key -> {
                         ObjectMapper.requireWhole(key);
                         return ((Enum<?>) key).name();
@@ -152,8 +202,12 @@ final class KeyClass<K> {
                         + "an enum, LocalDate, LocalTime, LocalDateTime, YearMonth, Instant, or a record of those.");
     }
 
-    private static Scalar text(Function<Object, String> format, Function<String, Object> parse) {
-        return new Scalar(KeyType.STRING, format::apply, part -> parse.apply((String) part));
+    private static Scalar whole(Function<Object, Object> narrow) {
+        return new Scalar(KeyType.INTEGER, Form.ANY, key -> ((Number) key).longValue(), narrow);
+    }
+
+    private static Scalar text(Form form, Function<Object, String> format, Function<String, Object> parse) {
+        return new Scalar(KeyType.STRING, form, format::apply, part -> parse.apply((String) part));
     }
 
     /** Text with a sign or a fifth digit in its year would sort out of order. */
@@ -169,9 +223,18 @@ final class KeyClass<K> {
         void split(Object key, List<Object> parts);
 
         Object join(Iterator<?> parts);
+
+        Stream<Scalar> scalars();
     }
 
-    private record Scalar(KeyType stored, Function<Object, Object> toPart, Function<Object, Object> fromPart)
+    /** Which values of its stored type a part can have. */
+    private enum Form {
+        ANY,
+        DATE,
+        TIME
+    }
+
+    private record Scalar(KeyType stored, Form form, Function<Object, Object> toPart, Function<Object, Object> fromPart)
             implements Splitter {
         @Override
         public void split(Object key, List<Object> parts) {
@@ -180,14 +243,35 @@ final class KeyClass<K> {
 
         @Override
         public Object join(Iterator<?> parts) {
-            if (!parts.hasNext()) {
-                throw new IllegalArgumentException("It has too few parts.");
-            }
             return fromPart.apply(parts.next());
+        }
+
+        @Override
+        public Stream<Scalar> scalars() {
+            return Stream.of(this);
+        }
+
+        void requireForm(Object part) {
+            KeyType found =
+                    part instanceof String ? KeyType.STRING : part instanceof UUID ? KeyType.UUID : KeyType.INTEGER;
+            if (found != stored) {
+                throw new IllegalArgumentException(
+                        "It has the " + found + " " + part + " where " + stored + " belongs.");
+            }
+            Object own = form == Form.ANY ? part : toPart.apply(fromPart.apply(part));
+            if (!own.equals(part)) {
+                throw new IllegalArgumentException("Its writer must spell that as " + own
+                        + ". To move the entry, open its collection with strings for times.");
+            }
         }
     }
 
     private record Tuple(Shape shape, List<Splitter> components) implements Splitter {
+        @Override
+        public Stream<Scalar> scalars() {
+            return components.stream().flatMap(Splitter::scalars);
+        }
+
         @Override
         public void split(Object key, List<Object> parts) {
             ObjectMapper.requireWhole(key);

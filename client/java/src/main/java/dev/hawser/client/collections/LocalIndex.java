@@ -56,6 +56,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     @Override
     public Map.@Nullable Entry<K, V> findAny(ReadContext context, A attribute) {
         ShareReader reader = map.reader(context);
+        reader.base().requireOpen(map.keys.range());
         reader.load(Selection.of(map.keys.range()));
         List<Key> found = lookUp(reader.pages(), attribute, 1);
         if (found.isEmpty()) {
@@ -122,7 +123,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             return new Reading<>(object == null ? null : attributeOf.apply(map.valueAt(key, object)), null);
         } catch (MappingException e) {
             return new Reading<>(null, e);
-        } catch (RuntimeException e) {
+        } catch (Exception e) {
             String place = map.share() + ":" + CollectionKey.describe(key);
             return new Reading<>(
                     null, new MappingException("The index's function threw " + e + " for " + place + ".", e));

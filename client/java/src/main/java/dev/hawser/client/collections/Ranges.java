@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.Range;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
@@ -10,6 +11,7 @@ import dev.hawser.kernel.values.KeyType;
 import dev.hawser.kernel.values.LeaseNote;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns the ranges that an application opens into stored keys. */
 public final class Ranges {
@@ -34,6 +36,23 @@ public final class Ranges {
         return KeyRanges.of(keys);
     }
 
+    /** Returns the checks of the maps and sets whose bounds may be of the wrong class, though they are stored as its keys are. */
+    public static List<KeyTypeCheck> checksOf(List<Range> ranges) {
+        record Use(String collection, KeyClass<Object> keys) {}
+        return ranges.stream()
+                .flatMap(range -> Stream.ofNullable(range.from() != null ? range.from() : range.to())
+                        .map(bound -> new Use(range.collection(), classOf(bound))))
+                .filter(use -> use.keys.hasOwnForm())
+                .distinct()
+                .flatMap(use -> kindsWith(use.keys.stored()).stream()
+                        .map(kind -> use.keys.checkFor(CollectionKey.of(use.collection, kind))))
+                .toList();
+    }
+
+    private static List<CollectionKind> kindsWith(KeyType type) {
+        return List.of(CollectionKind.mapOf(type), CollectionKind.setOf(type));
+    }
+
     /**
      * Returns starts and ends in turn. Whatever else has the name stays in, and is usually nothing. So bounds of the wrong type bring the
      * keys that show the mistake, and the collection does not look empty.
@@ -48,7 +67,7 @@ public final class Ranges {
             if (range.to() != null && classOf(range.to()).stored() != type) {
                 throw new IllegalArgumentException("The bounds of " + range + " must be of one type.");
             }
-            for (CollectionKind kind : List.of(CollectionKind.mapOf(type), CollectionKind.setOf(type))) {
+            for (CollectionKind kind : kindsWith(type)) {
                 CollectionKey keys = CollectionKey.of(range.collection(), kind);
                 Key from = range.from() == null
                         ? keys.prefix()

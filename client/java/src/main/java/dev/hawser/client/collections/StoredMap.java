@@ -33,14 +33,14 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     private final ObjectMapper<V> mapper;
 
     public StoredMap(ShareIdentity share, String name, Class<K> keyType, Class<V> valueType) {
-        super(share, name, CollectionKind.mapOf(KeyClass.of(keyType).stored()));
+        super(share, name, CollectionKind.mapOf(KeyClass.of(keyType).stored()), KeyClass.of(keyType));
         keyClass = KeyClass.of(keyType);
         mapper = ObjectMapper.of(valueType);
     }
 
     @Override
     public @Nullable V get(ReadContext context, K key) {
-        return mapper.get(reader(context), store(key));
+        return mapper.get(reader(context), locate(context, key));
     }
 
     @Override
@@ -54,37 +54,37 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public boolean containsKey(ReadContext context, K key) {
-        return reader(context).get(store(key)) != null;
+        return reader(context).get(locate(context, key)) != null;
     }
 
     @Override
     public void put(Transaction tx, K key, V value) {
-        mapper.put(writer(tx), store(key), value);
+        mapper.put(writer(tx), locate(tx, key), value);
     }
 
     @Override
     public void overwrite(Transaction tx, K key, V value) {
-        mapper.overwrite(writer(tx), store(key), value);
+        mapper.overwrite(writer(tx), locate(tx, key), value);
     }
 
     @Override
     public void delete(Transaction tx, K key) {
-        mapper.delete(writer(tx), store(key));
+        mapper.delete(writer(tx), locate(tx, key));
     }
 
     @Override
     public UpdateResult update(Transaction tx, K key, Update update) {
-        return mapper.update(writer(tx), store(key), update);
+        return mapper.update(writer(tx), locate(tx, key), update);
     }
 
     @Override
     public <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey) {
         StoredMap<T, V> other = (StoredMap<T, V>) target;
-        byte[] object = reader(tx).get(store(key));
+        byte[] object = reader(tx).get(locate(tx, key));
         if (object == null) {
             return false;
         }
-        Key arrival = other.store(targetKey);
+        Key arrival = other.locate(tx, targetKey);
         if (other.share.equals(share) && arrival.equals(store(key))) {
             return true;
         }
@@ -138,7 +138,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Ref<V> ref(K key) {
-        return new StoredRef<>(share, store(key), mapper.type());
+        return new StoredRef<>(share, store(key), mapper.type(), keyCheck);
     }
 
     @Override
@@ -153,7 +153,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<EntryChange<K, V>> changes(ChangeSet changes) {
-        return Raw.differences(changes, share, keys.range()).stream()
+        return Raw.differences(checked(changes), share, keys.range()).stream()
                 .map(difference -> new EntryChange<K, V>(
                         keyAt(difference.key()),
                         decodeIfPresent(difference.key(), difference.before()),
@@ -165,12 +165,12 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public @Nullable String version(ReadContext context, K key) {
-        return ObjectVersions.of(reader(context).get(store(key)));
+        return ObjectVersions.of(reader(context).get(locate(context, key)));
     }
 
     @Override
     public void onlyIfVersion(Transaction tx, K key, @Nullable String version) {
-        ObjectVersions.require(writer(tx), store(key), version);
+        ObjectVersions.require(writer(tx), locate(tx, key), version);
     }
 
     private @Nullable V decodeIfPresent(Key stored, byte @Nullable [] object) {
@@ -181,9 +181,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         return mapper.decode(share(), stored, object);
     }
 
-    @Override
-    KeyClass<?> keyClass() {
-        return keyClass;
+    private Key locate(ReadContext context, K key) {
+        return keyClass.locate(() -> reader(context), keys, key);
     }
 
     private Key store(K key) {

@@ -8,7 +8,6 @@ import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Selection;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKind;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
             return null;
         }
         V value = mapper.read(reader(tx), head.getKey(), head.getValue());
-        writer(tx).write(new Change.Delete(head.getKey()));
+        mapper.delete(writer(tx), head.getKey());
         return value;
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.ReadContext;
 import dev.hawser.SharedSet;
 import dev.hawser.Transaction;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKind;
@@ -15,23 +16,23 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
     private final KeyClass<E> elementClass;
 
     public StoredSet(ShareIdentity share, String name, Class<E> elementType) {
-        super(share, name, CollectionKind.setOf(KeyClass.of(elementType).stored()));
+        super(share, name, CollectionKind.setOf(KeyClass.of(elementType).stored()), KeyClass.of(elementType));
         elementClass = KeyClass.of(elementType);
     }
 
     @Override
     public boolean contains(ReadContext context, E element) {
-        return reader(context).get(elementClass.store(keys, element)) != null;
+        return reader(context).get(locate(context, element)) != null;
     }
 
     @Override
     public void add(Transaction tx, E element) {
-        writer(tx).write(new Change.Put(elementClass.store(keys, element), Fields.NONE));
+        writer(tx).write(new Change.Put(locate(tx, element), Fields.NONE));
     }
 
     @Override
     public void remove(Transaction tx, E element) {
-        writer(tx).write(new Change.Delete(elementClass.store(keys, element)));
+        writer(tx).write(new Change.Delete(locate(tx, element)));
     }
 
     @Override
@@ -49,8 +50,7 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
         return changed(changes).stream().map(key -> elementClass.in(keys, key)).toList();
     }
 
-    @Override
-    KeyClass<?> keyClass() {
-        return elementClass;
+    private Key locate(ReadContext context, E element) {
+        return elementClass.locate(() -> reader(context), keys, element);
     }
 }

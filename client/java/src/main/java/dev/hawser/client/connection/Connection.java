@@ -21,6 +21,14 @@ import org.slf4j.LoggerFactory;
  * the one that it has, and its {@link Health} how well that goes.
  */
 public final class Connection {
+    /** A gateway from before ranges of versions fails on the first byte of a hello, and so never compares them. */
+    private static final Problem UNKNOWN_HELLO = new Problem(Problem.Code.MALFORMED, "unknown kind of message 120");
+
+    private static final Problem TOO_OLD = new Problem(
+            Problem.Code.WRONG_VERSION,
+            "the client speaks protocol " + Versions.CLIENT
+                    + ", and the gateway version 7 or older. Use the client of the cluster's release");
+
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private final ConnectionTuning tuning;
@@ -402,7 +410,7 @@ public final class Connection {
         if (message instanceof ToProcess.Welcome welcome) {
             onWelcome(from, welcome);
         } else if (message instanceof ToProcess.Goodbye goodbye) {
-            onGoodbye(from, goodbye.problem());
+            onGoodbye(from, goodbye.problem().equals(UNKNOWN_HELLO) ? TOO_OLD : goodbye.problem());
         } else if (message instanceof ToProcess.Closing && chooser != null) {
             chooser.onNotice();
         } else if (message instanceof ToProcess.Referral referral && chooser != null) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * of the pages and at most one tail.
  */
 public final class Contents {
+    private static final int FEW_KEYS = 16;
 
     /** The pages alone, or a tail. A reader that folds replaces it. Racing threads compute the same objects, and pages are immutable. */
     private Object form;
@@ -40,9 +41,18 @@ public final class Contents {
         return untouched || Arrays.equals(get(key), other.get(key));
     }
 
-    /** Returns false only if the range has no object. It is true also for some that were lately emptied, so that it seldom has to fold. */
-    public boolean mayHoldAny(KeyRange range) {
-        return (form instanceof Tail tail && tail.base().firstIn(range) != null) || pages().firstIn(range) != null;
+    /** Returns one of the first keys of the range, or null if it has none. It seldom has to fold. */
+    public @Nullable Key anyKeyIn(KeyRange range) {
+        if (form instanceof Tail tail) {
+            PageCursor older = tail.base().scan(range);
+            for (int i = 0; i < FEW_KEYS && older.next(); i++) {
+                Key key = older.key();
+                if (!tail.mayHaveChanged(key, 0, count) || tail.get(key, count) != null) {
+                    return key;
+                }
+            }
+        }
+        return pages().firstIn(range);
     }
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */

@@ -13,6 +13,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An update that computes, compares or returns values. It means what it would come to on the record as this program reads it.
  *
- * <p>The leader gets the program only if it must find the same, which is so when the constructor leaves all inputs alone. Where the leader
+ * <p>The leader gets the program only if it must find the same, which is so when the constructor leaves all inputs and returned fields alone. Where the leader
  * cannot tell what a stored form means, or meets an error, it denies the attempt with the object, and the body runs again. In all those cases
  * the key is read, and the update is computed here. So an error is thrown by the body, and is believed only if its reads are current.
  */
@@ -33,6 +34,7 @@ final class ComputedUpdate {
     private final RecordCodec record;
     private final Function<byte[], Object> decoder;
     private final List<Component> inputs;
+    private final List<Component> returned;
     private final Program program;
 
     ComputedUpdate(
@@ -42,6 +44,7 @@ final class ComputedUpdate {
         this.record = record;
         this.decoder = decoder;
         inputs = compiled.inputs;
+        returned = compiled.returned;
         program = compiled.program(share.run().results().size());
         try {
             program.checkTypes();
@@ -70,12 +73,7 @@ final class ComputedUpdate {
     }
 
     private boolean suitsLeader() {
-        for (Component input : inputs) {
-            if (!UntouchedFields.has(record.type(), input.property())) {
-                return false;
-            }
-        }
-        if (!share.leavesUpdateToLeader(key)) {
+        if (!areUntouched(inputs) || !areUntouched(returned) || !share.leavesUpdateToLeader(key)) {
             return false;
         }
         try {
@@ -84,6 +82,10 @@ final class ComputedUpdate {
         } catch (ComputeException e) {
             return e.kind() == ComputeException.Kind.FALSE_GUARD;
         }
+    }
+
+    private boolean areUntouched(List<Component> components) {
+        return components.stream().allMatch(component -> UntouchedFields.has(record.type(), component.property()));
     }
 
     /** Repeats what the leader did with the run's blind updates of one object, which come before its other writes of that. */
@@ -113,7 +115,10 @@ final class ComputedUpdate {
             share.write(
                     program.returnsValues()
                             ? new Write.Compute(
-                                    key, all, returning(result.returned()).encode())
+                                    key,
+                                    all,
+                                    returning(asNextRead(result.returned(), Fields.merge(object, all)))
+                                            .encode())
                             : new Write.PatchIfPresent(key, all));
         } catch (ComputeException e) {
             if (e.kind() != ComputeException.Kind.FALSE_GUARD && !share.hasFalseGuard()) {
@@ -144,6 +149,24 @@ final class ComputedUpdate {
             }
         }
         return out.toArray();
+    }
+
+    /** Gives the returned values as the updated object is read. A default, or what a constructor makes of a field, may rest on any other. */
+    private byte[] asNextRead(byte[] computed, byte[] updated) {
+        Object whole;
+        try {
+            whole = decoder.apply(updated);
+        } catch (MappingException unreadable) {
+            // An update may store what the constructor rejects, and there is then no read to agree with.
+            return computed;
+        }
+        byte[] values = computed;
+        for (Component component : returned) {
+            byte[] value = component.codec().encodeNullable(component.property().in(whole));
+            values = Fields.merge(
+                    values, Fields.of(component.name(), Tag.NULL.marks(Slice.of(value)) ? Fields.NONE : value));
+        }
+        return values;
     }
 
     /** Returns a program that only returns the given fields, so that the cluster keeps them with the outcome. */

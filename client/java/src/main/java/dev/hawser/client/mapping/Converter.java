@@ -95,7 +95,7 @@ public record Converter(
     private Object load(Object value) {
         try {
             return Objects.requireNonNull(fromStored.apply(value), "it gave null");
-        } catch (RuntimeException refusal) {
+        } catch (Exception refusal) {
             throw new MalformedException("the converter of " + type.getSimpleName() + " threw " + refusal);
         }
     }

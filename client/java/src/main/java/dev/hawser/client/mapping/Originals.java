@@ -201,6 +201,10 @@ final class Originals {
         return null;
     }
 
+    boolean hasMetHiddenParts() {
+        return metHiddenParts;
+    }
+
     boolean hasBuiltRecordOfHidingFamily() {
         return families.entrySet().stream()
                 .anyMatch(met -> met.getValue().hasBuiltRecord

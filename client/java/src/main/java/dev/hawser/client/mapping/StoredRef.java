@@ -4,15 +4,39 @@ import dev.hawser.MappingException;
 import dev.hawser.ReadContext;
 import dev.hawser.Ref;
 import dev.hawser.Transaction;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.client.raw.ShareReader;
+import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/** The one kind of {@link Ref}. The type only says how to read the target, and plays no part in equality. */
-public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) implements Ref<T> {
+/** The one kind of {@link Ref}. The type and the check, which it has if a map made it, play no part in equality. */
+public record StoredRef<T>(
+        ShareIdentity target,
+        Key storedKey,
+        Class<T> type,
+        @Nullable KeyTypeCheck ofMap) implements Ref<T> {
+    public StoredRef(ShareIdentity target, Key storedKey, Class<T> type) {
+        this(target, storedKey, type, null);
+    }
+
+    /** Returns the target's share, or throws if its map has another type of key. */
+    public ShareReader reader(ReadContext context) {
+        return keyCheck().toRead(Raw.reader(context, target.asRemote()));
+    }
+
+    private ShareWriter writer(Transaction tx) {
+        return keyCheck().toWrite(Raw.writer(tx, target.asRemote()));
+    }
+
+    private KeyTypeCheck keyCheck() {
+        return ofMap != null ? ofMap : new KeyTypeCheck(collection());
+    }
+
     @Override
     public String share() {
         return target.name();
@@ -30,7 +54,7 @@ public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) i
 
     @Override
     public @Nullable T get(ReadContext context) {
-        return ObjectMapper.of(type).get(Raw.reader(context, target.asRemote()), storedKey);
+        return ObjectMapper.of(type).get(reader(context), storedKey);
     }
 
     @Override
@@ -44,12 +68,12 @@ public record StoredRef<T>(ShareIdentity target, Key storedKey, Class<T> type) i
 
     @Override
     public void set(Transaction tx, T value) {
-        ObjectMapper.of(type).put(Raw.writer(tx, target.asRemote()), storedKey, value);
+        ObjectMapper.of(type).put(writer(tx), storedKey, value);
     }
 
     @Override
     public void delete(Transaction tx) {
-        ObjectMapper.of(type).delete(Raw.writer(tx, target.asRemote()), storedKey);
+        ObjectMapper.of(type).delete(writer(tx), storedKey);
     }
 
     @Override

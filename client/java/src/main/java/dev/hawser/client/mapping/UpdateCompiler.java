@@ -45,6 +45,8 @@ final class UpdateCompiler {
     /** The fields whose stored values the program uses. */
     final List<Component> inputs = new ArrayList<>();
 
+    final List<Component> returned = new ArrayList<>();
+
     private final RecordCodec record;
 
     /** Until the program is made, its instructions refer to fields by their places here. */
@@ -71,6 +73,7 @@ final class UpdateCompiler {
         for (String field : update.returnedFields()) {
             load(field);
             emit(Op.RETURN, field);
+            returned.add(record.component(field));
         }
     }
 

@@ -12,6 +12,7 @@ import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class UpdateGuard {
     private final RecordCodec record;
     private final Function<byte[], Object> decoder;
-    private final Map<String, @Nullable Object> guarded;
+    private final Map<String, List<@Nullable Object>> guarded;
     private final List<Component> components;
 
     /** The guarded fields as this program would store them, as a patch. */
@@ -33,7 +34,7 @@ final class UpdateGuard {
     UpdateGuard(
             RecordCodec record,
             Function<byte[], Object> decoder,
-            Map<String, @Nullable Object> guarded,
+            Map<String, List<@Nullable Object>> guarded,
             byte[] ownForm) {
         this.record = record;
         this.decoder = decoder;
@@ -72,12 +73,17 @@ final class UpdateGuard {
 
     private boolean holdsFor(byte[] object, @Nullable Object read) {
         return !ObjectMapper.isPlain(object)
-                && components.stream().allMatch(component -> holdsFor(component, object, read));
+                && components.stream()
+                        .allMatch(component -> expectedOf(component).stream()
+                                .allMatch(expected -> holdsFor(component, expected, object, read)));
+    }
+
+    private List<@Nullable Object> expectedOf(Component component) {
+        return guarded.getOrDefault(component.name(), List.of());
     }
 
     /** An update can repair a record that cannot be read as a whole. Its guarded fields are then decoded by themselves. */
-    private boolean holdsFor(Component component, byte[] object, @Nullable Object read) {
-        Object expected = guarded.get(component.name());
+    private boolean holdsFor(Component component, @Nullable Object expected, byte[] object, @Nullable Object read) {
         Slice field = Fields.find(object, component.field());
         if (expected == null && (field == null || Tag.NULL.marks(field))) {
             return true;
@@ -114,7 +120,8 @@ final class UpdateGuard {
         for (Component component : needsAll ? record.components() : components) {
             expectField(object, component.field(), fields);
             nullIsMissing &= Fields.find(object, component.field()) != null
-                    || (guarded.containsKey(component.name()) && guarded.get(component.name()) == null);
+                    || (guarded.containsKey(component.name())
+                            && expectedOf(component).stream().allMatch(Objects::isNull));
         }
         return new Guard.Matches(key, fields.toArray(), nullIsMissing);
     }

@@ -20,29 +20,13 @@ public final class PartialCopy {
     /** By the prefix of each collection that has been read. The sample is empty unless a read has found nothing and brought one. */
     private final Map<Key, Key> samples = new HashMap<>();
 
-    private final CheckedKeyTypes checkedKeyTypes;
-
     /** Gets more of a share for one run. */
     public interface Source {
-        /**
-         * Adds a first part of the selection to the copy, or throws.
-         *
-         * @param mayGoOn false if the run must start again even so
-         */
-        void fetch(Selection selection, boolean mayGoOn);
-
-        /** Tells whether even a blind write should look at the key's object first. */
-        default boolean wantsLookAt(Key key) {
-            return false;
-        }
+        /** Adds a first part of the selection to the copy, or throws. */
+        void fetch(Selection selection);
     }
 
     public PartialCopy(ShareIdentity share) {
-        this(share, new CheckedKeyTypes());
-    }
-
-    public PartialCopy(ShareIdentity share, CheckedKeyTypes checkedKeyTypes) {
-        this.checkedKeyTypes = checkedKeyTypes;
         copy = ShareCopy.of(share.name(), share.generation(), Pages.EMPTY);
     }
 
@@ -65,10 +49,6 @@ public final class PartialCopy {
 
     boolean hasRead(CollectionKey collection) {
         return samples.containsKey(collection.prefix());
-    }
-
-    CheckedKeyTypes checkedKeyTypes() {
-        return checkedKeyTypes;
     }
 
     /** Returns the objects so far. It lacks those of the other ranges, which does not mean that there are none. */

@@ -2,6 +2,7 @@ package dev.hawser.client.raw;
 
 import dev.hawser.client.copy.Contents;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.kernel.compute.ComputeException;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
@@ -40,12 +41,26 @@ final class Preview implements Workspace {
     Preview after(List<Write> writes) {
         for (; appliedCount < writes.size(); appliedCount++) {
             Write write = writes.get(appliedCount);
-            effects.apply(write);
+            if (hasResult(write)) {
+                effects.apply(write);
+            }
             if (write instanceof Write.Append) {
                 appendIndexByKey.put(lastChanged, appliedCount);
             }
         }
         return this;
+    }
+
+    /** An update that the leader will deny shows none of its steps. */
+    private boolean hasResult(Write write) {
+        try {
+            if (write instanceof Write.Compute update) {
+                var unused = update.patchOf(get(update.key()));
+            }
+            return true;
+        } catch (ComputeException noResult) {
+            return false;
+        }
     }
 
     Pages pages() {

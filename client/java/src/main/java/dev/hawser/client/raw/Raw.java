@@ -10,6 +10,7 @@ import dev.hawser.kernel.keys.KeyRanges;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Gets from the types that applications hold to what they are on the inside. */
 public final class Raw {
@@ -67,6 +68,12 @@ public final class Raw {
         RawChanges raw = inside(changes, RawChanges.class);
         return !changedKeys(changes, share, range).isEmpty()
                 || (isAbout(raw, share) && raw.changesDoubts(share.name(), range));
+    }
+
+    /** Returns the share as the changes leave it, or null if they are not about it. */
+    public static @Nullable ShareReader after(ChangeSet changes, ShareIdentity share) {
+        RawChanges raw = inside(changes, RawChanges.class);
+        return isAbout(raw, share) ? raw.after().reader(share.name()) : null;
     }
 
     private static boolean isAbout(RawChanges raw, ShareIdentity share) {

@@ -10,6 +10,17 @@ public final class RunScope {
     private @Nullable Object held;
     private List<ReturnedFields> results = List.of();
 
+    /** Is null unless the run is a transaction's. */
+    final @Nullable Supplier<Assumptions> assumptions;
+
+    public RunScope() {
+        this(null);
+    }
+
+    public RunScope(@Nullable Supplier<Assumptions> assumptions) {
+        this.assumptions = assumptions;
+    }
+
     /** Returns the results of the run's updates that return values, in the order of those. */
     public List<ReturnedFields> results() {
         return results;

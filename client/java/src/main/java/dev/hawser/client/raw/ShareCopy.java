@@ -24,6 +24,9 @@ public final class ShareCopy implements ShareReader {
     private final List<Doubt> doubts;
     private final KeyRanges ranges;
 
+    /** Stands for this copy, and keeps none of its objects alive. */
+    final Object token = new Object();
+
     /** Made when it is first needed. Threads may race on this, which only repeats the work. */
     private @Nullable DoubtfulKeys doubtfulKeys;
 

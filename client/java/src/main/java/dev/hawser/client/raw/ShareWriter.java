@@ -7,10 +7,12 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,14 +52,15 @@ public final class ShareWriter implements ShareReader {
     /** What it has of a share that is not open, and how it gets more. */
     private @Nullable Remote remote;
 
-    /** Whether it has taken an object for absent that it had not fetched. A write that has looked in vain may have lost some fields. */
-    private boolean hasGuessed;
-
     private record Remote(PartialCopy copy, PartialCopy.Source source) {}
 
-    private @Nullable KeyCheck keyCheck;
+    /** That of the collection which was used last. A read of a remote share brings the key that it needs. */
+    private @Nullable KeyTypeCheck keyCheck;
 
-    private record KeyCheck(CollectionKey collection, Consumer<Key> ofSample) {}
+    /** The kind with which each map and set was first used. */
+    private final Map<String, CollectionKind> firstKinds = new HashMap<>(4);
+
+    private boolean usesTwoKeyTypes;
 
     /** The last few objects looked up. A put compares with what the body has just read, and a look-up makes a copy. */
     private final @Nullable Found[] lately = new Found[4];
@@ -117,8 +120,8 @@ public final class ShareWriter implements ShareReader {
             }
         }
         fetch(remote, selection);
-        if (keyCheck != null && keyCheck.collection.range().overlaps(selection.range())) {
-            checkKeys(keyCheck.collection, keyCheck.ofSample);
+        if (keyCheck != null && keyCheck.keys.range().overlaps(selection.range())) {
+            keyCheck.require(base.name(), remote.copy.sampleFor(keyCheck.keys));
         }
     }
 
@@ -126,35 +129,49 @@ public final class ShareWriter implements ShareReader {
         return remote != null;
     }
 
-    /**
-     * Passes on a key that shows which type of key a collection of a remote share has. It does so at once if it knows one, and otherwise
-     * when the read that follows finds nothing.
-     */
-    public void checkKeys(CollectionKey collection, Consumer<Key> ofSample) {
-        keyCheck = new KeyCheck(collection, ofSample);
-        Key sample = remote == null ? null : remote.copy.sampleFor(collection);
-        if (sample != null) {
-            ofSample.accept(sample);
+    /** Notes that a map or set is used, and tells whether the run has used any with two types of key. */
+    boolean noteUse(KeyTypeCheck check) {
+        if (!check.equals(keyCheck)) {
+            keyCheck = check;
+            CollectionKind kind = check.keys.kind();
+            String name = kind.isSet() ? check.keys.name() + "/" : check.keys.name();
+            usesTwoKeyTypes |= firstKinds.computeIfAbsent(name, any -> kind) != kind;
         }
+        return usesTwoKeyTypes;
     }
 
-    /**
-     * Does the same before a write, which no read may follow. So it fetches a sample, unless one has passed for this type of key before.
-     * That is no read, and makes no conflict.
-     */
-    public void checkKeysToWrite(CollectionKey collection, Object keyType, Consumer<Key> ofSample) {
-        PartialCopy copy = Objects.requireNonNull(remote).copy;
-        var use = new CheckedKeyTypes.Use(base.name(), base.generation(), collection.prefix(), keyType);
-        checkKeys(collection, ofSample);
-        if (collection.kind().withOtherKeys().isEmpty()
-                || copy.checkedKeyTypes().contains(use)) {
-            return;
-        }
-        if (!copy.hasRead(collection)) {
-            load(Selection.of(collection.prefix()));
-        }
-        if (copy.sampleFor(collection) != null) {
-            copy.checkedKeyTypes().add(use);
+    /** Returns the key that reads of a remote collection have brought to show its type of key, or null. */
+    @Nullable
+    Key fetchedSampleOf(CollectionKey collection) {
+        return remote == null ? null : remote.copy.sampleFor(collection);
+    }
+
+    /** Tells whether the collection may have keys, though the run knows of none. */
+    boolean mayLackSampleOf(CollectionKey collection) {
+        return remote != null
+                ? !remote.copy.hasRead(collection)
+                : base.ranges().firstOutside(collection.range()) != null;
+    }
+
+    /** See {@link Assumptions#assume}. */
+    Assumptions.@Nullable Finding assume(Key key, Predicate<Assumptions.Finding> isRefutedBy) {
+        return run.assumptions == null ? null : run.assumptions.get().assume(placeOf(key), isRefutedBy);
+    }
+
+    private Assumptions.Place placeOf(Key key) {
+        return new Assumptions.Place(new ShareIdentity(base.name(), base.generation()), key);
+    }
+
+    private void spareChecksOf(Key key, PartialCopy copy) {
+        CollectionKey collection = CollectionKey.owning(key);
+        if (run.assumptions != null && collection != null && !isUnfetched(key)) {
+            for (Key place : List.of(key, KeyTypeCheck.probeOf(collection))) {
+                run.assumptions
+                        .get()
+                        .onFetched(
+                                placeOf(place),
+                                () -> new Assumptions.Finding(inBase(place), copy.sampleFor(collection)));
+            }
         }
     }
 
@@ -171,10 +188,11 @@ public final class ShareWriter implements ShareReader {
                 return;
             }
             rest = new Selection(missing, limit, rest.backwards());
-            from.source.fetch(rest, !hasGuessed);
+            from.source.fetch(rest);
             base = from.copy.copy();
             preview = preview == null ? null : new Preview(base.contents()).after(writes);
             Arrays.fill(lately, null);
+            spareChecksOf(missing.from(), from.copy);
         }
     }
 
@@ -200,9 +218,42 @@ public final class ShareWriter implements ShareReader {
         return writes.isEmpty() ? base.pages() : previewed().pages();
     }
 
-    /** Returns an object without counting it as read. Nothing that must be serializable may rest on the answer. */
+    /** Returns an object without counting it as read, or null if it is absent or has not been fetched. Nothing may rest on the answer alone. */
     public byte @Nullable [] peek(Key key) {
         return writesUnnamedKeys || hasWritten(key) ? previewed().get(key) : inBase(key);
+    }
+
+    /**
+     * Returns the object that a write is about to meet, without counting it as read. One that has not been fetched may be given as absent.
+     * If it then turns out to matter, this run is never sent, and the next is given the object.
+     */
+    public byte @Nullable [] look(Key key, Predicate<byte[]> matters) {
+        if (!isUnfetched(key)) {
+            return peek(key);
+        }
+        byte[] object = lookInBase(key, matters);
+        for (Write write : writesTo(key)) {
+            byte[] before = object;
+            Change change = Effects.changeOfNamedKey(write, same -> before);
+            object = change == null ? before : change.applyTo(before);
+        }
+        return object;
+    }
+
+    /** Does what {@link #look} does, but leaves out this run's writes. */
+    public byte @Nullable [] lookInBase(Key key, Predicate<byte[]> matters) {
+        if (isUnfetched(key)) {
+            if (run.assumptions != null) {
+                var finding = assume(key, found -> found.object() != null && matters.test(found.object()));
+                return finding == null ? null : finding.object();
+            }
+            load(Selection.of(key));
+        }
+        return inBase(key);
+    }
+
+    private boolean isUnfetched(Key key) {
+        return remote != null && remote.copy.missingOf(Selection.of(key)) != null;
     }
 
     /** Counts a span as read whose objects have changed since the snapshot, so that a turn will claim it. */
@@ -378,12 +429,7 @@ public final class ShareWriter implements ShareReader {
     }
 
     /** Does what {@link #peek} does, but leaves out this run's writes. */
-    public byte @Nullable [] inBase(Key key) {
-        if (remote != null && remote.source.wantsLookAt(key)) {
-            load(Selection.of(key));
-        } else if (remote != null) {
-            hasGuessed |= remote.copy.missingOf(Selection.of(key)) != null;
-        }
+    private byte @Nullable [] inBase(Key key) {
         for (Found found : lately) {
             if (found != null && found.key.hashCode() == key.hashCode() && found.key.equals(key)) {
                 return found.object;

@@ -3,6 +3,7 @@ package dev.hawser.client.remote;
 import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.ShareDeletedException;
+import dev.hawser.client.raw.Assumptions;
 import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.view.ShareHandle;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ public final class Extracts {
         STALE
     }
 
-    private record Request(ShareIdentity share, Selection selection, CompletableFuture<ToProcess.Fetched> answer) {
+    record Request(ShareIdentity share, Selection selection, CompletableFuture<ToProcess.Fetched> answer) {
         /** Returns the answer, which must have come, or throws why there is none. */
         ToProcess.Fetched get() {
             try {
@@ -49,6 +51,8 @@ public final class Extracts {
 
     private final Fetcher fetcher;
     private final boolean latest;
+    private final long patienceMicros;
+    private final Assumptions assumptions = new Assumptions();
     private final Map<ShareIdentity, PartialCopy> copies = new HashMap<>();
     private final Map<ShareIdentity, ShareHandle> handles = new HashMap<>();
     private final List<Request> requests = new ArrayList<>();
@@ -63,8 +67,10 @@ public final class Extracts {
      * Starts with nothing.
      *
      * @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold
+     * @param patienceMicros for how long a request waits, if that is longer than the connection's deadline
      */
-    public Extracts(Fetcher fetcher, long time, boolean latest) {
+    public Extracts(Fetcher fetcher, long time, boolean latest, long patienceMicros) {
+        this.patienceMicros = patienceMicros;
         this.fetcher = fetcher;
         this.time = time;
         this.latest = latest;
@@ -75,7 +81,17 @@ public final class Extracts {
     }
 
     public PartialCopy copyOf(ShareIdentity share) {
-        return copies.computeIfAbsent(share, unused -> new PartialCopy(share, fetcher.checkedKeyTypes));
+        return copies.computeIfAbsent(share, PartialCopy::new);
+    }
+
+    public Assumptions assumptions() {
+        return assumptions;
+    }
+
+    /** Tells whether all that the last run has assumed is so. It must be called on the loop. */
+    public CompletableFuture<Boolean> checkAssumptions(BooleanSupplier isWanted) {
+        return new AssumptionCheck(assumptions, place -> request(place.share(), Selection.of(place.key())), isWanted)
+                .start();
     }
 
     /** Returns null if the share has to be asked about first. */
@@ -85,14 +101,14 @@ public final class Extracts {
     }
 
     /** Does what {@link PartialCopy.Source#fetch} is asked for, as far as it can. */
-    public Result fetch(ShareIdentity share, Selection selection, boolean mayGoOn) {
+    public Result fetch(ShareIdentity share, Selection selection) {
         if (takenCount < requests.size()) {
             // The body has swallowed the signal that unwinds it.
             return Result.AWAITED;
         }
         if (!setbacks.containsKey(share)) {
             send(share, selection);
-            if (!mayGoOn || !fetcher.awaitBriefly(requests.get(takenCount).answer)) {
+            if (!fetcher.awaitBriefly(requests.get(takenCount).answer)) {
                 return Result.AWAITED;
             }
             takeAnswers();
@@ -152,13 +168,17 @@ public final class Extracts {
                 .mapToLong(request -> request.get().extract().through())
                 .max()
                 .orElse(time);
-        var next = new Extracts(fetcher, newest, true);
+        var next = new Extracts(fetcher, newest, true, patienceMicros);
         answered.forEach(request -> next.send(request.share, request.selection));
         return next;
     }
 
     private void send(ShareIdentity share, Selection selection) {
-        requests.add(new Request(share, selection, fetcher.fetch(share, time, latest, selection)));
+        requests.add(request(share, selection));
+    }
+
+    private Request request(ShareIdentity share, Selection selection) {
+        return new Request(share, selection, fetcher.fetch(share, time, latest, selection, patienceMicros));
     }
 
     private List<Request> untaken() {

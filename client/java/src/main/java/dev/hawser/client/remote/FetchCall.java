@@ -30,7 +30,7 @@ public final class FetchCall<T extends @Nullable Object> {
         InsideBody.forbidRead("fetch()");
         this.block = Objects.requireNonNull(block);
         this.isOverdue = isOverdue;
-        extracts = new Extracts(fetcher, 0, true);
+        extracts = new Extracts(fetcher, 0, true, 0);
     }
 
     /** Runs the block on this thread, and has the consumer wait for answers. */
@@ -48,7 +48,7 @@ public final class FetchCall<T extends @Nullable Object> {
                 if (!result.isDone() && !tryBlock()) {
                     extracts.answered().whenComplete((unused, thrownByTheNextRun) -> start(executor));
                 }
-            } catch (RuntimeException | Error thrown) {
+            } catch (Throwable thrown) {
                 result.completeExceptionally(thrown);
             }
         });
@@ -67,7 +67,7 @@ public final class FetchCall<T extends @Nullable Object> {
                     result.complete(value);
                     return true;
                 }
-            } catch (RuntimeException | Error thrown) {
+            } catch (Throwable thrown) {
                 if (run.last == Extracts.Result.ADDED) {
                     throw thrown;
                 }
@@ -102,8 +102,7 @@ public final class FetchCall<T extends @Nullable Object> {
             InsideBody.forbidRead("the context of a fetch");
             return readers.computeIfAbsent(
                     share,
-                    unused -> new ShareWriter(
-                            extracts.copyOf(share), (selection, mayGoOn) -> fetch(share, selection), scope));
+                    unused -> new ShareWriter(extracts.copyOf(share), selection -> fetch(share, selection), scope));
         }
 
         @Override
@@ -112,7 +111,7 @@ public final class FetchCall<T extends @Nullable Object> {
         }
 
         private void fetch(ShareIdentity share, Selection selection) {
-            last = last == Extracts.Result.ADDED ? extracts.fetch(share, selection, true) : last;
+            last = last == Extracts.Result.ADDED ? extracts.fetch(share, selection) : last;
             if (last != Extracts.Result.ADDED) {
                 throw new RunStopped();
             }

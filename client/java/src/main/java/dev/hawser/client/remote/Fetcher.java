@@ -1,7 +1,6 @@
 package dev.hawser.client.remote;
 
 import dev.hawser.Share;
-import dev.hawser.client.raw.CheckedKeyTypes;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.keys.Key;
@@ -15,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a connection's fetches, and remembers the ids and groups of their shares, so that a blind write needs none. Any thread may use it. */
@@ -33,25 +33,27 @@ public final class Fetcher {
                 String share, long generation, long time, boolean latest, Selection selection);
     }
 
-    private final Sender sender;
+    private final LongFunction<Sender> senders;
     private final BooleanSupplier mayBlock;
     private final Map<ShareIdentity, ShareHandle> handles = new ConcurrentHashMap<>();
-    final CheckedKeyTypes checkedKeyTypes = new CheckedKeyTypes();
 
-    public Fetcher(Sender sender, BooleanSupplier mayBlock) {
-        this.sender = sender;
+    /** Takes what makes a sender that waits for at least so many microseconds. */
+    public Fetcher(LongFunction<Sender> senders, BooleanSupplier mayBlock) {
+        this.senders = senders;
         this.mayBlock = mayBlock;
     }
 
     /** Finds the share that has the name now. */
     public CompletableFuture<Share> find(String name) {
-        return sender.fetch(name, ToGateway.Fetch.ANY_GENERATION, 0, true, NOTHING)
+        return senders.apply(0)
+                .fetch(name, ToGateway.Fetch.ANY_GENERATION, 0, true, NOTHING)
                 .thenApply(found ->
                         note(new ShareIdentity(name, found.generation()), found).asShare());
     }
 
-    CompletableFuture<ToProcess.Fetched> fetch(ShareIdentity share, long time, boolean latest, Selection selection) {
-        return sender.fetch(share.name(), share.generation(), time, latest, selection);
+    CompletableFuture<ToProcess.Fetched> fetch(
+            ShareIdentity share, long time, boolean latest, Selection selection, long patienceMicros) {
+        return senders.apply(patienceMicros).fetch(share.name(), share.generation(), time, latest, selection);
     }
 
     ShareHandle note(ShareIdentity share, ToProcess.Fetched found) {

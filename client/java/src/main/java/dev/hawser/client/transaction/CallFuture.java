@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The future of a transaction, or a stage that depends on it. A caller who ends it early, as {@code cancel} and {@code orTimeout} do,
- * will never see the body's value. So that succeeds only if the transaction can be stopped with nothing written.
+ * will never see the body's value. So that succeeds only if the transaction can be stopped with nothing written. Once
+ * something may have been written it never succeeds, since Java skips the function of a stage that has been ended.
  */
 final class CallFuture<T> extends CompletableFuture<T> {
     private final Gate gate;
@@ -34,17 +35,18 @@ final class CallFuture<T> extends CompletableFuture<T> {
         gate.release(executor);
     }
 
-    void deliver(T value) {
-        gate.deliver(() -> super.complete(value));
+    void deliver(T value, boolean mayHaveCommitted) {
+        gate.outcome = value;
+        gate.deliver(mayHaveCommitted, () -> super.complete(value));
     }
 
     void deliverFailure(Throwable failure) {
-        gate.deliver(() -> super.completeExceptionally(failure));
+        gate.deliver(false, () -> super.completeExceptionally(failure));
     }
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return isDone() ? new CompletableFuture<>() : new CallFuture<>(gate);
+        return new CallFuture<>(gate);
     }
 
     @Override
@@ -52,9 +54,11 @@ final class CallFuture<T> extends CompletableFuture<T> {
         return leave(() -> super.cancel(mayInterruptIfRunning));
     }
 
+    /** A wrapper may pass the outcome on to a stage of its own, as that drops nothing. */
     @Override
+    @SuppressWarnings("ReferenceEquality") // An outcome's equals would call that of the body's value.
     public boolean complete(T value) {
-        return leave(() -> super.complete(value));
+        return (value != null && value == gate.outcome) ? super.complete(value) : leave(() -> super.complete(value));
     }
 
     @Override
@@ -99,9 +103,11 @@ final class CallFuture<T> extends CompletableFuture<T> {
         private final CallFuture<?> root;
         private final Runnable stopCall;
         private final List<Runnable> postponed = new ArrayList<>(0);
+        private volatile @Nullable Object outcome;
         private boolean isHeld;
         private boolean isLeft;
         private boolean isDelivered;
+        private boolean mayHaveWritten;
         private @Nullable Thread deliverer;
 
         Gate(CallFuture<?> root, Runnable stopCall) {
@@ -133,8 +139,12 @@ final class CallFuture<T> extends CompletableFuture<T> {
         }
 
         /** The hold lasts until the stages that run at once have the outcome, or a timeout on one of them could still drop it. */
-        void deliver(Runnable completion) {
+        void deliver(boolean mayHaveCommitted, Runnable completion) {
             synchronized (this) {
+                if (deliverer != null) {
+                    return;
+                }
+                mayHaveWritten = isHeld && mayHaveCommitted;
                 if (!tryHold()) {
                     return;
                 }
@@ -151,6 +161,9 @@ final class CallFuture<T> extends CompletableFuture<T> {
         boolean leave(BooleanSupplier completion) {
             boolean isOver;
             synchronized (this) {
+                if (mayHaveWritten) {
+                    return false;
+                }
                 isOver = isDelivered || Thread.currentThread().equals(deliverer);
                 if (isHeld && !isOver) {
                     postponed.add(() -> {

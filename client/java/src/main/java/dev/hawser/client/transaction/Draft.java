@@ -51,7 +51,7 @@ final class Draft implements RawTransaction {
     private final int closingsBefore;
     private final Remotes remotes;
     private final Map<String, Touch> touches = new LinkedHashMap<>(4);
-    private final RunScope scope = new RunScope();
+    private final RunScope scope;
     private final Thread owner = Thread.currentThread();
     private volatile boolean over;
 
@@ -82,6 +82,7 @@ final class Draft implements RawTransaction {
             Remotes remotes,
             Consumer<String> onNewerShare) {
         this.remotes = remotes;
+        this.scope = new RunScope(() -> remotes.extracts().assumptions());
         this.otherForms = otherForms;
         this.onNewerShare = onNewerShare;
         this.id = id;
@@ -154,7 +155,7 @@ final class Draft implements RawTransaction {
             var source = new Source(share);
             ShareHandle handle;
             while ((handle = remotes.extracts().handleOf(share)) == null) {
-                source.fetch(Fetcher.NOTHING, true);
+                source.fetch(Fetcher.NOTHING);
             }
             var writer = new ShareWriter(remotes.extracts().copyOf(share), source, scope);
             writer.expect(otherForms);
@@ -329,8 +330,8 @@ final class Draft implements RawTransaction {
         }
 
         @Override
-        public void fetch(Selection selection, boolean mayGoOn) {
-            if (stop != null || remotes.extracts().fetch(share, selection, mayGoOn) == Extracts.Result.AWAITED) {
+        public void fetch(Selection selection) {
+            if (stop != null || remotes.extracts().fetch(share, selection) == Extracts.Result.AWAITED) {
                 throw stop(Stop.AWAITS_FETCH);
             }
             KeyRange stale = remotes.extracts().staleRangeIn(share);
@@ -340,11 +341,6 @@ final class Draft implements RawTransaction {
                 lostOn = new ShareKey(touch.share, stale.from());
                 throw stop(Stop.LOST);
             }
-        }
-
-        @Override
-        public boolean wantsLookAt(Key key) {
-            return remotes.hasLostOn(key);
         }
     }
 

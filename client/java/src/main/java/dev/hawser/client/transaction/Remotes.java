@@ -5,10 +5,7 @@ import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.View;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.keys.Key;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +15,14 @@ final class Remotes {
     private static final int MAX_TIME_DENIALS = 8;
 
     private final Fetcher fetcher;
-    private Set<Key> lostOn = Set.of();
+    private final long allowedMicros;
     private @Nullable Extracts extracts;
     private @Nullable View suspendedOn;
     private long snapshotTime;
     private int timeDenials;
 
-    Remotes(Fetcher fetcher) {
+    Remotes(Fetcher fetcher, long allowedMicros) {
+        this.allowedMicros = allowedMicros;
         this.fetcher = fetcher;
     }
 
@@ -34,6 +32,7 @@ final class Remotes {
         suspendedOn = null;
         if (snapshot != null) {
             extracts().takeAnswers();
+            extracts().assumptions().takeUnchecked();
             return snapshot;
         }
         extracts = null;
@@ -42,7 +41,7 @@ final class Remotes {
     }
 
     Extracts extracts() {
-        extracts = extracts == null ? new Extracts(fetcher, snapshotTime, false) : extracts;
+        extracts = extracts == null ? new Extracts(fetcher, snapshotTime, false, allowedMicros) : extracts;
         return extracts;
     }
 
@@ -56,18 +55,14 @@ final class Remotes {
         return suspendedOn != null;
     }
 
-    /** A blind put is denied as a conflict if the object has fields that the writer does not know. */
-    boolean hasLostOn(Key key) {
-        return lostOn.contains(key);
+    boolean hasUncheckedAssumptions() {
+        return extracts != null && !extracts.assumptions().areAllChecked();
     }
 
     /** Learns from a denial, and tells whether the body should simply run again, and ask about its shares first. */
     boolean onDenied(Submission attempt, Denial.Reason reason, @Nullable ShareKey target) {
         if (target != null && !target.share.isRemote()) {
             return false;
-        } else if (target != null && reason == Denial.Reason.CONFLICT) {
-            lostOn = lostOn.isEmpty() ? new HashSet<>() : lostOn;
-            lostOn.add(target.key);
         }
         // No view waits for the group of a remote share, so only a fetch makes sure that it has reached the snapshot.
         boolean isBehind = reason == Denial.Reason.IMPOSSIBLE_TIME && timeDenials++ < MAX_TIME_DENIALS;

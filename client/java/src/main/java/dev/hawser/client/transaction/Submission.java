@@ -168,7 +168,7 @@ final class Submission {
             return object != null && condition.test(object)
                     ? tried.with(target.share.name(), target.key, object)
                     : null;
-        } catch (RuntimeException | Error fromTheApplication) {
+        } catch (Throwable fromTheApplication) {
             // A record's own code must not stop the loop. The next run meets the same failure, and passes it on.
             return OtherForms.READ_INSTEAD;
         }

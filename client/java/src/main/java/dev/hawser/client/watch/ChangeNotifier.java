@@ -5,6 +5,8 @@ import dev.hawser.Watcher;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +17,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one {@link Watcher}. However slow that is, this keeps the view that the watcher saw last, and two lots of
+ * Serves one {@link Watcher}. However slow that is, this keeps the view that the watcher saw last, and a few lots of
  * {@link News} of limited size.
  */
 final class ChangeNotifier extends Notifier {
+    private static final int MAX_LOTS = 8;
+
     private final Watcher watcher;
     private final BooleanSupplier hasEnded;
     private @Nullable View seen;
     private News news = new News();
 
-    /** What was waiting when a share was deleted. It is given first, as later views no longer have that share's last commits. */
-    private News beforeDeletion = new News();
+    /** What was waiting each time that a share was deleted. It is given first, as later views no longer have that share's last commits. */
+    private final Deque<News> beforeDeletions = new ArrayDeque<>(0);
 
     /** What the watcher last saw of the shares that are unavailable, so that it hears what has been deleted when they are back. */
     private Map<String, ShareCopy> lastSeen = Map.of();
@@ -53,9 +57,12 @@ final class ChangeNotifier extends Notifier {
     /** Takes a view that differs from the last only in that some shares have been deleted. */
     void offerDeletion(View view) {
         synchronized (this) {
-            if (beforeDeletion.isEmpty()) {
-                beforeDeletion = news;
+            if (!news.isEmpty() && beforeDeletions.size() < MAX_LOTS) {
+                beforeDeletions.add(news);
                 news = new News();
+            } else if (!news.trail.stretches().isEmpty()) {
+                news = new News();
+                news.caughtUp = view;
             }
             news.add(view, new Trail());
         }
@@ -64,12 +71,12 @@ final class ChangeNotifier extends Notifier {
 
     @Override
     boolean hasNews() {
-        return !beforeDeletion.isEmpty() || !news.isEmpty();
+        return !beforeDeletions.isEmpty() || !news.isEmpty();
     }
 
     @Override
     Runnable takeNews() {
-        News next = beforeDeletion.isEmpty() ? news : beforeDeletion;
+        News next = beforeDeletions.isEmpty() ? news : beforeDeletions.remove();
         View offered = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest);
         // A share that has been closed and opened again is new to the watcher.
         View before = seen == null ? offered.withoutShares() : seen.withoutUnwantedShares();

@@ -96,7 +96,7 @@ final class LiveQuery<T extends @Nullable Object> extends Notifier {
             listenerHasResult = false;
             try {
                 listener.accept(null);
-            } catch (RuntimeException refusal) {
+            } catch (Exception refusal) {
                 cause.addSuppressed(refusal);
             }
         }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old program moves and edits what a new one has stored. Only container "X" is hazardous, wherever it goes. */
 class UnknownFieldsTest extends TwoProcesses {
@@ -154,6 +155,21 @@ class UnknownFieldsTest extends TwoProcesses {
         us.run(tx -> slots.put(tx, "c", new KnownBox("X", 5)));
 
         assertThat(newer(yard).values(us.snapshot())).containsExactly(Y, new NewBox("X", 5, null));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md",
+            withExceptions = AssertionError.class)
+    void aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows() throws Exception {
+        try {
+            us.run(tx -> known(yard).delete(tx, "a"));
+            them.run(tx -> known(yard).put(tx, "c", new KnownBox("X", 5)));
+        } catch (MappingException refusal) {
+            assertThat(refusal).hasMessageContaining("hazard");
+        }
+
+        assertThat(us.<List<NewBox>>transact(newer(yard)::values)).doesNotContain(new NewBox("X", 5, null));
     }
 
     @Test

@@ -92,12 +92,18 @@ public final class CollectionKey {
         return new KeyRange(start, start.plus(new byte[] {' '}));
     }
 
+    /** Returns the keys of the maps or sets that differ from this one only in the type of their keys. */
+    public List<KeyRange> rangesOfOtherTypes() {
+        Key start = namesakes().from();
+        return kind.withOtherKeys().stream()
+                .map(other -> KeyRange.withPrefix(start.plus(new byte[] {(byte) other.code()})))
+                .toList();
+    }
+
     /** Returns a key of a map or set that differs from this one only in the type of its keys, or null if there is none. */
     public @Nullable Key firstOfOtherType(Function<KeyRange, @Nullable Key> firstIn) {
-        byte[] other = prefix.bytes().clone();
-        for (CollectionKind otherKind : kind.withOtherKeys()) {
-            other[other.length - 1] = (byte) otherKind.code();
-            Key found = firstIn.apply(KeyRange.withPrefix(Key.wrap(other.clone())));
+        for (KeyRange other : rangesOfOtherTypes()) {
+            Key found = firstIn.apply(other);
             if (found != null) {
                 return found;
             }

@@ -38,7 +38,7 @@ public enum CollectionKind {
         return code >= 1 && code <= ALL.length ? ALL[code - 1] : null;
     }
 
-    int code() {
+    public int code() {
         return ordinal() + 1;
     }
 

@@ -10,13 +10,23 @@ import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
+import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -103,12 +113,16 @@ class RemoteShareTest {
     }
 
     @Test
-    void onlyTheFirstBlindWriteToAMapAsksForTheTypeOfItsKeys() {
+    void manyBlindWritesToAMapAskOnceForTheTypeOfItsKeys() {
         run(owner, tx -> numbers(owner.share("share0")).put(tx, 7, 1));
-        run(stranger, tx -> numbers(remote).put(tx, 8, 2));
-        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskExtract);
+        var asked = new AtomicInteger();
+        Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.AskExtract && asked.incrementAndGet() > 1);
 
-        run(stranger, tx -> numbers(remote).put(tx, 9, 3));
+        run(stranger, tx -> {
+            numbers(remote).put(tx, 8, 2);
+            numbers(remote).put(tx, 9, 3);
+        });
 
         assertThat(this.<List<Integer>>commit(owner, numbers(owner.share("share0"))::values))
                 .containsExactly(1, 2, 3);
@@ -119,7 +133,10 @@ class RemoteShareTest {
         SharedMap<String, Integer> byText = remote.map("numbers", Integer.class);
         run(stranger, tx -> {
             numbers(remote).put(tx, 7, 1);
-            byText.put(tx, "a", 2);
+            // Release 0.4.0 could leave such a map.
+            Key text = CollectionKey.of("numbers", CollectionKind.STRING_MAP).keyOf("a");
+            Raw.writer(tx, "share0")
+                    .write(new Change.Put(text, ObjectMapper.of(Integer.class).encode(2)));
         });
 
         List<Boolean> found = commit(
@@ -131,6 +148,22 @@ class RemoteShareTest {
                         byText.containsKey(tx, "a")));
 
         assertThat(found).containsExactly(true, false, false, true);
+    }
+
+    @Test
+    void aReadWaitsForAsLongAsItsTransactionMay() {
+        var isDown = new AtomicBoolean(true);
+        Wiretap.lose(story.cluster, (to, message) -> isDown.get() && message instanceof ToGroup.AskExtract);
+        var patient = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(90));
+        var read = stranger.hawser().runAsync(patient, numbers(remote)::size);
+        var write = stranger.hawser()
+                .runAsync(patient, tx -> remote.set("tags", String.class).add(tx, "cold"));
+
+        story.passMillis(35_000);
+        isDown.set(false);
+
+        assertThat(story.await(read)).isInstanceOf(Outcome.Committed.class);
+        assertThat(story.await(write)).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test

@@ -5,8 +5,8 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.HawserClient;
-import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.collections.ObjectVersions;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
@@ -72,7 +72,7 @@ final class CommitRequest {
         CollectionKey collection = place.collection();
         add(place, share -> {
             if (collection != null) {
-                share.checkKeys(collection, sample -> KeyTypes.require(place.share(), collection, sample));
+                new KeyTypeCheck(collection).toRead(share);
             }
             ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue());
         });
@@ -94,10 +94,7 @@ final class CommitRequest {
         }
         shares.addReferencesIn(entry.object());
         Key key = Objects.requireNonNull(entry.key());
-        add(
-                entry,
-                share -> share.checkKeysToWrite(
-                        collection, collection.kind(), sample -> KeyTypes.require(entry.share(), collection, sample)));
+        add(entry, new KeyTypeCheck(collection)::toWrite);
         if (collection.kind() == CollectionKind.LIST) {
             add(entry, share -> order(share, operation, collection, key));
         }

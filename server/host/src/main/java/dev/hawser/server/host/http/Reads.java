@@ -6,14 +6,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
-import dev.hawser.client.collections.KeyTypes;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.lookup.Selection;
@@ -62,7 +63,8 @@ record Reads(HawserClient hawser) {
         query.only("share", "collection", "kind", "from", "fromJson", "to", "toJson", "limit", "backwards", "next");
         String share = query.text("share");
         CollectionKey list = CollectionKey.of(query.text("collection"), CollectionKind.LIST);
-        if (query.choice("kind", "map", "set", "counter", "queue", "list").equals("list")) {
+        String kind = query.choice("kind", "map", "set", "counter", "queue", "list");
+        if (kind.equals("list")) {
             query.only("share", "collection", "kind");
             return list(share, Selection.of(list.range()), new ArrayList<>(), LIST_TRIES);
         }
@@ -70,22 +72,60 @@ record Reads(HawserClient hawser) {
         TypedJson.require(limit.matches("[1-9][0-9]{0,8}"), "\"limit\" must be a number from 1 to 999999999");
         boolean backwards = query.choice("backwards", "false", "true").equals("true");
         KeyRange range = rangeOf(query, list.namesakes(), backwards);
+        boolean isTyped = query.typed("from") != null || query.typed("to") != null;
+        return firstPage(
+                new Scan(share, keysOf(list.name(), kind), Integer.parseInt(limit), backwards, isTyped), range);
+    }
+
+    /** A request for entries, among the keys that its kind of collection can have. */
+    private record Scan(String share, KeyRanges keys, int limit, boolean backwards, boolean isTyped) {
+        /** Returns the least range that has all those of the keys which lie in the given one, or null if none does. */
+        @Nullable
+        KeyRange narrow(@Nullable KeyRange range) {
+            List<KeyRange> parts = range == null ? List.of() : keys.within(range);
+            return parts.isEmpty()
+                    ? null
+                    : new KeyRange(
+                            parts.get(0).from(), parts.get(parts.size() - 1).to());
+        }
+    }
+
+    private static KeyRanges keysOf(String name, String kind) {
+        CollectionKey collection = CollectionKey.of(
+                name,
+                switch (kind) {
+                    case "map" -> CollectionKind.STRING_MAP;
+                    case "set" -> CollectionKind.STRING_SET;
+                    case "counter" -> CollectionKind.COUNTER;
+                    default -> CollectionKind.QUEUE;
+                });
+        return KeyRanges.of(collection.rangesOfOtherTypes()).union(KeyRanges.of(List.of(collection.range())));
+    }
+
+    /** Collections of other kinds lie between the types of a map's keys, and are passed over. */
+    private CompletableFuture<Answer> firstPage(Scan scan, @Nullable KeyRange within) {
+        KeyRange range = scan.narrow(within);
         if (range == null) {
             return CompletableFuture.completedFuture(page(List.of(), null));
         }
-        var selection = new Selection(range, Integer.parseInt(limit), backwards);
-        return fetch(share, selection).thenApply(fetched -> {
-            if (query.typed("from") != null || query.typed("to") != null) {
-                requireKeyType(share, fetched.extract());
+        var selection = new Selection(range, scan.limit, scan.backwards);
+        return fetch(scan.share, selection).thenCompose(fetched -> {
+            if (scan.isTyped) {
+                requireKeyType(scan.share, fetched.extract());
             }
-            Pages pages = pagesOf(share, List.of(fetched));
-            TypedJson.require(pages.firstIn(list.range()) == null, "a list is read whole, with kind=list");
-            List<ObjectNode> entries = entriesIn(share, pages);
-            if (backwards) {
+            Pages pages = pagesOf(scan.share, List.of(fetched));
+            List<ObjectNode> entries = new ArrayList<>();
+            for (KeyRange part : scan.keys.toList()) {
+                InOrder.scan(pages, part, (key, object) -> entries.add(toJson(scan.share, key, object)));
+            }
+            if (scan.backwards) {
                 Collections.reverse(entries);
             }
-            KeyRange rest = selection.after(fetched.extract().range());
-            return page(entries, rest == null ? null : backwards ? rest.to() : rest.from());
+            KeyRange rest = scan.narrow(selection.after(fetched.extract().range()));
+            return entries.isEmpty()
+                    ? firstPage(scan, rest)
+                    : CompletableFuture.completedFuture(
+                            page(entries, rest == null ? null : scan.backwards ? rest.to() : rest.from()));
         });
     }
 
@@ -115,7 +155,7 @@ record Reads(HawserClient hawser) {
     private static void requireKeyType(String share, Extract extract) {
         CollectionKey asked = CollectionKey.owning(extract.range().from());
         if (asked != null) {
-            KeyTypes.require(share, asked, extract.sample());
+            new KeyTypeCheck(asked).require(share, extract.sample());
         }
     }
 

@@ -65,14 +65,20 @@ final class Extractor {
         ShareObjects share = state.share(ask.share());
         var objects = new ByteWriter();
         KeyRange range = cut(share.objects(), ask.selection(), objects);
-        List<Prepared> writers = new ArrayList<>();
-        state.undecided().marks().forEachOverlapping(new Claim(ask.share(), range, Claim.Mode.READ), mark -> {
-            if (mark.claim().mode() != Claim.Mode.READ) {
-                writers.add(mark.holder());
+        Key sample = objects.size() == 0 ? sampleFor(range, share.objects()) : null;
+        CollectionKey collection = objects.size() == 0 && sample == null ? CollectionKey.owning(range.from()) : null;
+        for (KeyRange other : collection == null ? List.<KeyRange>of() : collection.rangesOfOtherTypes()) {
+            // The collection has no type only if no prepared attempt can still give it one by the time that is asked
+            // for.
+            for (Prepared writer : writersOf(ask.share(), other)) {
+                if (writer.earliestTime() <= ask.time()) {
+                    waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                    return;
+                }
             }
-        });
+        }
         long through = state.last();
-        for (Prepared writer : writers) {
+        for (Prepared writer : writersOf(ask.share(), range)) {
             long below = writer.earliestTime() - 1;
             if (writer.proposal() <= awaited || below < ask.time() || mayBeWrittenAfter(share, range, below)) {
                 waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
@@ -81,13 +87,22 @@ final class Extractor {
             through = Math.min(through, below);
         }
         long since = mayBeWrittenAfter(share, range, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
-        Key sample = objects.size() == 0 ? sampleFor(range, share.objects()) : null;
         var extract = new Extract(since, through, range, objects.toSlice(), sample == null ? Key.EMPTY : sample);
         context.courier()
                 .send(
                         lane,
                         new ToHistory.Extracted(
                                 ask.request(), state.bookmark(context.group()), storeSet.getAsInt(), extract));
+    }
+
+    private List<Prepared> writersOf(int share, KeyRange range) {
+        List<Prepared> writers = new ArrayList<>();
+        state.undecided().marks().forEachOverlapping(new Claim(share, range, Claim.Mode.READ), mark -> {
+            if (mark.claim().mode() != Claim.Mode.READ) {
+                writers.add(mark.holder());
+            }
+        });
+        return writers;
     }
 
     private @Nullable Problem absenceOf(ToGroup.AskExtract ask) {

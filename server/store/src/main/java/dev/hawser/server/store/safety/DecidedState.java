@@ -71,6 +71,7 @@ final class DecidedState extends GroupView {
     private final PendingIds ids = new PendingIds();
     final UnappliedWrites writes;
     final Lookahead lookahead;
+    final UnseenWrites unseen;
 
     // The highest floor and the latest forgetting that it has decided on.
     private long floor;
@@ -98,6 +99,7 @@ final class DecidedState extends GroupView {
             }
         });
         lookahead = new Lookahead(applied, recentWrites, writes.pending, ids);
+        unseen = new UnseenWrites(this);
     }
 
     @Override
@@ -181,6 +183,7 @@ final class DecidedState extends GroupView {
     /** Notes that a share arrives, whose keys were written up to the time. */
     void noteArrival(long time) {
         recentWrites.addAll(time);
+        unseen.noteArrival(time);
     }
 
     /** Tells whether an attempt on which the applied state has no vote must wait for a batch that is not yet applied. */

@@ -8,8 +8,8 @@ import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.store.log.Rehearsal;
 
 /**
- * Finds most plain attempts <em>clear</em> by their bytes. A clear attempt would pass the {@link Validator} and the {@link Rehearsal}, and each of its
- * deletes finds an object, so that its writes are its changes. Any doubt is left to those two, so this class decides no vote.
+ * Finds most plain attempts <em>clear</em> by their bytes. A clear attempt would pass the {@link Validator}, the {@link UnseenWrites} and the {@link Rehearsal}, and each of its
+ * deletes finds an object, so that its writes are its changes. Any doubt is left to those, so this class decides no vote.
  */
 final class PlainValidator {
     /** No object that a plain attempt patches comes near the limit on objects, if all of them together are within this. */
@@ -47,6 +47,14 @@ final class PlainValidator {
                         : kind == Write.REPLACE
                                 && isPresent(attempts, attempt, share, write)
                                 && !covers(attempts, attempt, share, write)) {
+                    return false;
+                }
+                if (kind != ChangeCursor.DELETE
+                        && decided.unseen.mayMeetOtherKeyType(
+                                attempts.array(attempt),
+                                attempts.keyStart(write),
+                                attempts.keyEnd(write),
+                                attempts.snapshot(attempt))) {
                     return false;
                 }
                 if (kind == ChangeCursor.PATCH || kind == Write.REPLACE) {
@@ -88,6 +96,7 @@ final class PlainValidator {
         int start = attempts.writeStart(write);
         var replace = (Write.Replace)
                 Write.read(new ByteReader(attempts.array(attempt), start, attempts.writeEnd(write) - start));
-        return replace.covers(decided.share(share).objectAt(replace.key()));
+        return replace.covers(decided.share(share).objectAt(replace.key()))
+                && !decided.unseen.mayNarrow(share, replace, attempts.snapshot(attempt));
     }
 }

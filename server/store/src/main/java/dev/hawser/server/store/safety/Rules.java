@@ -75,6 +75,9 @@ final class Rules {
         if (obstacle == null) {
             obstacle = validator.validate(attempt);
         }
+        if (obstacle == null && view instanceof DecidedState decided) {
+            obstacle = decided.unseen.obstacleTo(attempt);
+        }
         return obstacle != null ? obstacle : rehearsal.tryOut(attempt, fedBytes);
     }
 

@@ -1,0 +1,125 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.MappingException;
+import dev.hawser.client.copy.Contents;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keys of each type are stored apart, so a map or set that is used with the wrong type would look empty. Every use passes this check, which
+ * judges by a sample: one key that the share holds under the collection's name. It answers for the snapshot, and the leader for what has been
+ * written since. Any thread may use it.
+ */
+public final class KeyTypeCheck {
+    public final CollectionKey keys;
+    private final boolean hasChoiceOfKeys;
+    private final @Nullable Consumer<Key> requireForm;
+
+    /** A verdict lasts only for the copy that proved it. Threads may race on this, which only repeats the check. */
+    private @Nullable Object provedBy;
+
+    public KeyTypeCheck(CollectionKey keys) {
+        this(keys, null);
+    }
+
+    /** Takes what throws for a string or tuple of another form, if the program's keys are of a special one, such as dates. */
+    public KeyTypeCheck(CollectionKey keys, @Nullable Consumer<Key> requireForm) {
+        this.keys = keys;
+        this.requireForm = requireForm;
+        hasChoiceOfKeys = !keys.kind().withOtherKeys().isEmpty();
+    }
+
+    /** Returns a key of the collection that no entry has, so that a fetch of it brings a sample. */
+    public static Key probeOf(CollectionKey collection) {
+        return collection.prefix().plus(new byte[] {(byte) 0xFF});
+    }
+
+    /** Returns the reader, or throws. In a share that is not open, it may be the read that throws. */
+    public <R extends ShareReader> R toRead(R reader) {
+        check(reader);
+        return reader;
+    }
+
+    /** Does the same for a write, which no read may follow. */
+    public ShareWriter toWrite(ShareWriter writer) {
+        // A range brings all keys of the other types, but not those of another form.
+        if (!check(writer) && (writer.isRemote() || requireForm != null) && writer.mayLackSampleOf(keys)) {
+            var finding = writer.assume(probeOf(keys), found -> !accepts(found.sample()));
+            require(writer.base().name(), finding == null ? null : finding.sample());
+        }
+        return writer;
+    }
+
+    public boolean accepts(@Nullable Key sample) {
+        try {
+            require("", sample);
+            return true;
+        } catch (MappingException wrong) {
+            return false;
+        }
+    }
+
+    /** Throws if the sample has another type of key. */
+    public void require(String share, @Nullable Key sample) {
+        CollectionKey held = sample == null ? null : CollectionKey.owning(sample);
+        if (sample == null || held == null) {
+            return;
+        }
+        if (held.kind() != keys.kind()) {
+            throw new MappingException(
+                    "%s:%s was opened with %s keys, but holds %s keys, such as %s. Use that type, or another name."
+                            .formatted(
+                                    share,
+                                    keys.name(),
+                                    keys.kind().keyType(),
+                                    held.kind().keyType(),
+                                    CollectionKey.describe(sample)));
+        }
+        if (requireForm != null) {
+            requireForm.accept(sample);
+        }
+    }
+
+    /** Returns false if there was no sample to judge by. */
+    private boolean check(ShareReader reader) {
+        if (!hasChoiceOfKeys) {
+            return true;
+        }
+        boolean mayMixTypes = reader instanceof ShareWriter writer && writer.noteUse(this);
+        if (reader.base().token.equals(provedBy)) {
+            return true;
+        }
+        if (mayMixTypes) {
+            reader.load(Selection.of(probeOf(keys)));
+        }
+        Key sample = reader instanceof ShareWriter writer && writer.isRemote()
+                ? writer.fetchedSampleOf(keys)
+                : sampleIn(reader.base().contents());
+        if (sample == null) {
+            require(reader.base().name(), mayMixTypes ? keys.firstOfOtherType(reader.pages()::firstIn) : null);
+            return false;
+        }
+        try {
+            require(reader.base().name(), sample);
+        } catch (MappingException wrong) {
+            if (reader instanceof ShareWriter writer && !writer.isRemote()) {
+                // The refusal holds only while that key is there, so a body or a live query must run again once it has
+                // gone.
+                writer.dependOn(sample);
+            }
+            throw wrong;
+        }
+        provedBy = reader.base().token;
+        return true;
+    }
+
+    private @Nullable Key sampleIn(Contents contents) {
+        Key own = contents.anyKeyIn(keys.range());
+        return own != null || contents.anyKeyIn(keys.namesakes()) == null
+                ? own
+                : keys.firstOfOtherType(contents::anyKeyIn);
+    }
+}

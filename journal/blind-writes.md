@@ -1,0 +1,29 @@
+# Checking blind writes
+
+## The problem
+
+A blind write must have its map's type of key, and must not destroy what its program cannot see. Only the client knows the types, and only the leader knows the present state. A client that checked alone was wrong about what it had not fetched, and about all that was written after its snapshot.
+
+## What was chosen
+
+**The client answers for its snapshot, and the leader for what came after.**
+
+In an open share the client looks at its copy. In one that is not open, a Java run assumes that the object hides nothing and that its type of key is right, and goes on. When the body has returned, the keys are fetched, 32 at a time. Only a wrong assumption makes the body run again, on the same snapshot. These fetches are no reads, so updates of a busy object still do not conflict.
+
+The leader denies a write as a conflict in two cases:
+
+- It is the first to its map or set, and a key of another type has been written since its snapshot.
+- It patches an object that has been written since its snapshot, and one of its values looks like a stored one without its digits, scale or null.
+
+A fetch that finds a collection empty waits for a prepared attempt that could still fill it at or before the snapshot. Neither side would see that one otherwise.
+
+The leader does not suspect a stored whole number, as two large counters would then conflict whenever one is the other rounded to a `float`. So a `float` can still replace a whole `double` above 16,777,216 that was written after the snapshot.
+
+| Other option | Why not |
+|---|---|
+| Fetch before each write | A thousand puts would take a thousand round trips in a row, and a put under a fresh key would never commit over a slow link |
+| Count the key as read | Blind updates would conflict |
+| The leader refuses any second type of key | A backup of a map that got two types in 0.4.0 could not be restored, and a new reason needs a new protocol |
+| The leader refuses any narrower value | It cannot tell a copy from a new value, so a right write would be denied for ever |
+
+No format has changed. A client of 0.4.0 gains from both rules, but can still write with a type of key that it checked before the map was refilled.

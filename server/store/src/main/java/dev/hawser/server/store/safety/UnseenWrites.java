@@ -1,0 +1,137 @@
+package dev.hawser.server.store.safety;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Narrowing;
+import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.log.Obstacle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client checks a blind write against its snapshot: that its type of key is its map's, and that it loses no digits of what it replaces. This
+ * finds the later writes that such a check could not see. The attempt then loses as in any conflict, and its next run sees them. It lives and
+ * dies with a term.
+ *
+ * <p><b>Why no map gets two types of key.</b> Of two attempts that would fill it with different types, the leader decides one first. If that is
+ * in the other's snapshot, the other's client has refused. If not, it has been written since or is still prepared, and both are found here.
+ * Keys that the snapshot has are no obstacle, so a map that has two types from an earlier release can be restored.
+ */
+final class UnseenWrites {
+    private static final int SLOTS = 1 << 15;
+
+    /** By the code of a kind, a bit for each kind that differs from it only in its type of key. */
+    private final int[] rivalKinds = new int[' '];
+
+    /** By the hash of a collection's name, a bit for each kind that an attempt of this term would write. Nearly all names have one type. */
+    private final short[] usedKinds = new short[SLOTS];
+
+    private final DecidedState decided;
+
+    /** The writes up to this time may be missing from the used kinds. */
+    private long unnotedThrough;
+
+    UnseenWrites(DecidedState decided) {
+        this.decided = decided;
+        unnotedThrough = decided.last;
+        for (CollectionKind kind : CollectionKind.values()) {
+            kind.withOtherKeys().forEach(rival -> rivalKinds[kind.code()] |= 1 << rival.code());
+        }
+        for (Prepared prepared : decided.undecided.all()) {
+            for (Part part : prepared.attempt().parts()) {
+                part.writes()
+                        .forEach(write -> mayMeetOtherKeyType(
+                                write.key().bytes(), 0, write.key().length(), 0));
+            }
+        }
+    }
+
+    /** Notes that a share arrives, whose keys were written up to the time. */
+    void noteArrival(long time) {
+        unnotedThrough = Math.max(unnotedThrough, time);
+    }
+
+    /** Notes a key that is to be written. Returns false only if no key of another type has been written or prepared since the snapshot. */
+    boolean mayMeetOtherKeyType(byte[] key, int from, int to, long snapshot) {
+        int hash = 0;
+        int end = from;
+        for (; end < to && (key[end] & 0xFF) >= ' '; end++) {
+            hash = 31 * hash + key[end];
+        }
+        int rivals = end < to ? rivalKinds[key[end]] : 0;
+        if (rivals == 0) {
+            return false;
+        }
+        int slot = hash & (SLOTS - 1);
+        usedKinds[slot] = (short) (usedKinds[slot] | (1 << key[end]));
+        return (usedKinds[slot] & rivals) != 0 || snapshot < unnotedThrough;
+    }
+
+    @Nullable
+    Obstacle obstacleTo(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            KeyRange checked = null;
+            for (Write write : part.writes()) {
+                Key key = write.key();
+                if (mayNarrow(part.share(), write, attempt.snapshot())) {
+                    return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), key);
+                }
+                boolean needsCheck = !(write instanceof Change.Delete)
+                        && mayMeetOtherKeyType(key.bytes(), 0, key.length(), attempt.snapshot())
+                        && (checked == null || !checked.contains(key));
+                CollectionKey collection = needsCheck ? CollectionKey.owning(key) : null;
+                if (collection != null) {
+                    checked = collection.range();
+                    Obstacle obstacle = otherKeyTypeIn(part.share(), collection, key, attempt.snapshot());
+                    if (obstacle != null) {
+                        return obstacle;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    boolean mayNarrow(int share, Write write, long snapshot) {
+        // A client sends a plain patch only for an object that it has read.
+        if (!write.isPatch()
+                || write instanceof Change
+                || write.carriedFields().length == 0
+                || decided.writtenAfter(share, write.key(), snapshot) == null) {
+            return false;
+        }
+        byte[] object = decided.share(share).objectAt(write.key());
+        return object != null && Narrowing.mayBeIn(write.carriedFields(), object);
+    }
+
+    private @Nullable Obstacle otherKeyTypeIn(int share, CollectionKey collection, Key key, long snapshot) {
+        for (KeyRange other : collection.rangesOfOtherTypes()) {
+            ClaimTable.Held<Prepared> mark = decided.undecided
+                    .marks()
+                    .find(
+                            new Claim(share, other, Claim.Mode.READ),
+                            held -> held.claim().mode() != Claim.Mode.READ);
+            boolean isFilled = decided.writtenAfter(share, other, snapshot) != null && hasAny(share, other);
+            if ((mark == null && !isFilled) || hasAny(share, collection.range())) {
+                continue;
+            } else if (mark == null || isFilled) {
+                return Obstacle.lasting(Denial.Reason.CONFLICT, share, key);
+            }
+            return mark.holder().isParked()
+                    ? Obstacle.lasting(Denial.Reason.IN_DOUBT, share, key)
+                    : Obstacle.passing(share, key);
+        }
+        return null;
+    }
+
+    private boolean hasAny(int share, KeyRange range) {
+        return decided.share(share).objects().firstIn(range) != null;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hawser.server.store.safety;
+
+import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
+import static dev.hawser.server.store.safety.ScriptedGroup.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.server.store.log.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Clients that check the type of key only against their snapshots cannot give a map two types. */
+class UnseenWritesTest {
+    private static final List<Key> KEYS = List.of(
+            CollectionKey.of("jobs", CollectionKind.STRING_MAP).keyOf("7"),
+            CollectionKey.of("jobs", CollectionKind.INTEGER_MAP).keyOf(7L),
+            CollectionKey.of("jobs", CollectionKind.TUPLE_MAP).keyOf(List.of(7L)));
+
+    @Test
+    void whateverIsPreparedOrBatchedAndWheneverTheLeaderChanges() {
+        int filledSteps = 0;
+        for (int seed = 0; seed < 100; seed++) {
+            var random = new Random(seed);
+            var group = new ScriptedGroup();
+            GroupState state = group.state();
+            var decider = new Decider(state, 1);
+            List<Attempt> underWay = new ArrayList<>();
+            for (int step = 0; step < 40; step++) {
+                decider = random.nextInt(8) == 0 ? new Decider(state, state.term + 2) : decider;
+                for (int i = 0; i < 2; i++) {
+                    List<Key> held = keysIn(state);
+                    underWay.add(group.attempt(
+                            held.isEmpty()
+                                    ? put(KEYS.get(random.nextInt(KEYS.size())))
+                                    : new Change.Delete(held.get(0))));
+                }
+                Decider.Draft draft = decider.begin(state.last() + 10, 0, 0);
+                for (Prepared prepared : List.copyOf(state.undecided().all())) {
+                    if (random.nextBoolean()) {
+                        draft.decide(new Command.Commit(prepared.id(), prepared.earliestTime()));
+                    }
+                }
+                for (int i = random.nextInt(4); i > 0 && !underWay.isEmpty(); i--) {
+                    List<Integer> groups = random.nextInt(3) == 0 ? List.of(1, 2) : List.of(1);
+                    var command = new Command.Validate(groups, underWay.remove(random.nextInt(underWay.size())), false);
+                    if (random.nextBoolean() || ScriptedGroup.tryCommit(draft, command) == 0) {
+                        draft.decide(ScriptedGroup.asReceived(command));
+                    }
+                }
+                decider.onApplied(Applier.apply(state, state.index() + 1, draft.finish()));
+
+                assertThat(keysIn(state)).as("seed %d", seed).hasSizeLessThan(2);
+                filledSteps += keysIn(state).size();
+            }
+        }
+        assertThat(filledSteps).isGreaterThan(1_000);
+    }
+
+    @Test
+    void aMapWithTwoTypesCanStillBeRestored() {
+        var group = new ScriptedGroup();
+
+        KEYS.forEach(key -> group.commit(group.attempt(put(key))));
+
+        assertThat(keysIn(group.state())).isEqualTo(KEYS);
+    }
+
+    private static List<Key> keysIn(GroupState state) {
+        return KEYS.stream().filter(key -> state.share(SHARE).sizeOf(key) >= 0).toList();
+    }
+}
