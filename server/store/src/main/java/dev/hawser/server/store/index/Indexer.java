@@ -36,6 +36,7 @@ public final class Indexer {
     private final ChangeCursor change = new ChangeCursor();
     private @Nullable Shares shares;
     private boolean isSliceDue;
+    private long movesFollowed;
 
     public Indexer(GroupContext context, GroupState state) {
         this.context = context;
@@ -151,6 +152,14 @@ public final class Indexer {
             index.endBatch();
         }
         change.release();
+        // This cannot wait for the tick, as an index would pass for whole without a share that has arrived.
+        if (movesFollowed != state.moves().changes()) {
+            movesFollowed = state.moves().changes();
+            for (ValueIndex index : indexes.values()) {
+                index.highestWrittenShare = Math.max(index.highestWrittenShare, state.highestShare());
+                followMoves(index);
+            }
+        }
     }
 
     private interface Visitor {

@@ -92,6 +92,7 @@ public final class Moves {
     }
 
     final IntMap<Place> places = new IntMap<>();
+    private long changes;
 
     /** The objects of the shares that are not served: those that are arriving, and sealed ones that their targets may still need. */
     final IntMap<ShareObjects> inTransit = new IntMap<>();
@@ -100,6 +101,16 @@ public final class Moves {
 
     Moves(GroupState state) {
         this.state = state;
+    }
+
+    /** Returns a number that rises whenever a share gets another place. */
+    public long changes() {
+        return changes;
+    }
+
+    private void place(int share, Place place) {
+        places.put(share, place);
+        changes++;
     }
 
     public Place placeOf(int share) {
@@ -216,7 +227,7 @@ public final class Moves {
         invariant(state.shares().get(share) == null, "share %s arrives in a group that serves it", share);
         if (piece.since() == 0 && piece.number() == 0) {
             place = new Place(Stage.ARRIVING, piece.move(), piece.cutAt().group(), 0, 0);
-            places.put(share, place);
+            place(share, place);
             inTransit.put(share, new ShareObjects());
         }
         invariant(
@@ -230,12 +241,12 @@ public final class Moves {
             state.last = Math.max(state.last, piece.through());
             inTransit.remove(share);
             state.shares().put(share, objects);
-            places.put(share, new Place(Stage.HERE, piece.move(), 0, 0, state.index));
+            place(share, new Place(Stage.HERE, piece.move(), 0, 0, state.index));
         } else {
             // A pass from a deposed leader may reach less far than the last, and its first piece already brings older
             // objects.
             long through = piece.last() ? piece.through() : Math.min(place.time, piece.through());
-            places.put(
+            place(
                     share,
                     new Place(Stage.ARRIVING, piece.move(), place.otherGroup, through, 0, piece.cutAt(), piece.last()));
         }
@@ -252,13 +263,13 @@ public final class Moves {
         long time = state.last++;
         inTransit.put(share, state.shareToWrite(share));
         state.shares().remove(share);
-        places.put(share, new Place(Stage.GONE, move, target, time, 0));
+        place(share, new Place(Stage.GONE, move, target, time, 0));
         return new Seal(share, move, target, time);
     }
 
     void keep(int share, int move) {
         if (mayLeave(share, move)) {
-            places.put(share, new Place(Stage.HERE, move, 0, 0, 0));
+            place(share, new Place(Stage.HERE, move, 0, 0, 0));
         }
     }
 
@@ -279,7 +290,7 @@ public final class Moves {
     void free(int share, int move) {
         Place place = placeOf(share);
         if (place.move == move && inTransit.remove(share) != null) {
-            places.put(share, new Place(Stage.GONE, move, place.otherGroup, 0, 0));
+            place(share, new Place(Stage.GONE, move, place.otherGroup, 0, 0));
         }
     }
 
@@ -292,10 +303,10 @@ public final class Moves {
         inTransit.remove(share);
         if (objects != null) {
             state.shares().put(share, objects);
-            places.put(share, new Place(Stage.HERE, move, 0, 0, state.index));
+            place(share, new Place(Stage.HERE, move, 0, 0, state.index));
         } else {
             state.shares().remove(share);
-            places.put(share, new Place(Stage.GONE, move, holder, 0, 0));
+            place(share, new Place(Stage.GONE, move, holder, 0, 0));
         }
     }
 

@@ -8,12 +8,24 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.Command.CreateIndex;
+import dev.hawser.server.directory.Command.CreateShares;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.DirectoryState;
+import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Member;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.shares.SharePiece;
+import dev.hawser.server.store.LoneServer;
+import dev.hawser.server.store.index.Indexer;
+import dev.hawser.server.store.index.ValueIndex;
 import dev.hawser.server.store.log.Command;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +167,31 @@ class MovesTest {
         source.apply(new Command.SealShare(SHARE, 2, 2));
         source.apply(new Command.KeepShare(SHARE, 2));
         assertThat(stageIn(source)).isEqualTo(Moves.Stage.GONE);
+    }
+
+    /** A replica that replays its log may lead before its next tick. */
+    @Test
+    void anIndexIsNotWholeWithoutAShareThatHasJustArrived() {
+        var founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 1);
+        DirectoryState created = new CreateShares(List.of("yard"), List.of())
+                .applyTo(new DirectoryState(Directory.founded(founding), 0));
+        Directory directory = new CreateIndex(new IndexDefinition("numbers", "*", "slots", "number", true), 1)
+                .applyTo(created)
+                .directory();
+        var indexer = new Indexer(new LoneServer().contextOn(new ManualLoop()), source.state());
+        source.followWith(indexer::onApplied);
+        source.commit(source.attempt(put(A)));
+        move(source, target, 1);
+        indexer.keep(directory);
+        ValueIndex index = source.state().indexes().values().iterator().next();
+        assertThat(index.isWhole()).isTrue();
+
+        move(target, source, 2);
+
+        assertThat(index.isWhole()).isFalse();
+        indexer.keep(directory);
+        assertThat(index.isWhole()).isTrue();
+        assertThat(index.followed(SHARE, 2)).isNotNull();
     }
 
     private static Moves.Stage stageIn(ScriptedGroup group) {

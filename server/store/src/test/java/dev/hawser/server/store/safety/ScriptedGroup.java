@@ -14,8 +14,10 @@ import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.FeedStep;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A group's state, driven one command at a time, with one share. */
@@ -24,6 +26,11 @@ public final class ScriptedGroup {
 
     private GroupState state = new GroupState(0);
     private long births;
+    private Consumer<FeedStep> follower = step -> {};
+
+    void followWith(Consumer<FeedStep> follower) {
+        this.follower = follower;
+    }
 
     public GroupState state() {
         return state;
@@ -57,6 +64,7 @@ public final class ScriptedGroup {
         }
         commands.forEach(command -> draft.decide(asReceived(command)));
         Applier.Result result = Applier.apply(state, state.index() + 1, draft.finish());
+        follower.accept(result.step());
         return new Applier.Result(decider.onApplied(result), result.step(), result.commitCount());
     }
 
