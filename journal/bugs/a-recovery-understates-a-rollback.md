@@ -13,6 +13,6 @@ If only its leader had saved even that, the other two made a sound majority, and
 **Fix.** The stop leaves a note of its own, `group-G.forked`. One such note makes the group's loss certain, and its folder unsound for every group. The report then gives no time, and also names the shares that have left the group. Nor does it if a sealed witness has seen more in an era that is not the log's last.
 To give no time for any incomplete replica needed no note, but would have cost it for every damaged or copied folder.
 
-**What remains.** Until the operator stops the servers, as `status` says, the other groups on those volumes serve on.
+**What remained.** The other groups on those volumes [served on](other-groups-serve-on-after-a-rollback.md).
 
 **Test.** `RecoverTest.groupsThatHaveGoneOnFromOldVolumesAreAllNamedWithNoTimeThatHidesTheLoss`, and the story after it.

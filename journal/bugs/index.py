@@ -7,7 +7,8 @@ import re
 import sys
 
 HARMS = ['lost data', 'wrong answer', 'security', 'crash', 'hang', 'broken promise']
-OPEN = ['open', 'partly fixed']
+UNSHOWN = 'not reproduced'
+OPEN = ['open', 'partly fixed', UNSHOWN]
 HEAD = re.compile(r'# (?P<title>.+)\n\nReports: (?P<reports>.+?)\. Harm: (?P<harm>.+?)\. State: (?P<state>.+?)\.\n')
 FOR_USERS = re.compile(r'\*\*For users\.\*\* (.+?)(?:\n\n|\n?\Z)', re.S)
 KNOWN_ISSUES = re.compile(r'(?<=\| Harm \| What happens \|\n\|---\|---\|\n)(\|.*\n)*')
@@ -70,7 +71,7 @@ def main() -> None:
     bugs = [read(page) for page in sorted(HERE.glob('*.md')) if page.name != 'README.md']
     bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
     open_bugs = [bug for bug in bugs if bug['state'] in OPEN]
-    open_pages = {bug['page'] for bug in open_bugs}
+    open_pages = {bug['page'] for bug in open_bugs if bug['state'] != UNSHOWN}
     shown = pages_of_expected_failures()
     faults = [f'{page} is open, and no expected failure names it.' for page in sorted(open_pages - shown)]
     faults += [f'An expected failure names {page}, which is no open bug.' for page in sorted(shown - open_pages)]

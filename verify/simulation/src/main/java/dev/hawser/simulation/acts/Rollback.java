@@ -144,6 +144,13 @@ public final class Rollback {
                                         || problem.startsWith(
                                                 "group " + (hasDirectory ? writer.group : 0) + " stays stopped")),
                         () -> "group " + writer.group + " is down, and the status says only " + status.problems());
+            } else if (cluster.gateways().stream()
+                            .allMatch(gateway -> gateway.catalog().fork() != null)
+                    && hasDirectory) {
+                Violation.require(
+                        status.problems().stream()
+                                .anyMatch(problem -> problem.contains("most of its volumes were rolled back")),
+                        () -> "the gateways are closed, and the status says only " + status.problems());
             } else if (hasDirectory) {
                 SimulatedClient reader = cluster.connect(List.of(writer.share));
                 long kept = writer.counterIn(reader).get(reader.hawser().snapshot());

@@ -232,6 +232,28 @@ class RecoverTest {
 
     /** The only witness has seen one group, and comes when both have logged later times than those that they lack. */
     @Test
+    void aRollbackThatOneGroupHasNoticedClosesTheOthersOnItsVolumes() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient witness = story.connect(story.shares.get(0));
+        SimulatedClient other = story.connect(story.shares.get(1));
+        story.passMillis(1_100);
+        Runnable rollBack = snapshotAll(story);
+        story.append(witness, story.newLists(story.shares.subList(0, 1)));
+        story.append(other, story.newLists(story.shares.subList(1, 2)));
+        other.process().kill();
+        witness.process().pause(Micros.ofSeconds(15));
+        rollBack.run();
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.passMillis(25_000);
+
+        var opened = story.cluster.newClient(0).open(story.shares.subList(1, 2));
+        story.passMillis(5_000);
+
+        assertThat(opened).isNotCompleted();
+        assertThat(story.cluster.status().problems()).anyMatch(problem -> problem.contains("rolled back"));
+    }
+
+    @Test
     void groupsThatHaveGoneOnFromOldVolumesAreAllNamedWithNoTimeThatHidesTheLoss() {
         var story = new Scenario(3, 3, 2);
         SimulatedClient witness = story.connect(story.shares.get(0));

@@ -2,6 +2,8 @@ package dev.hawser.server.directory.copy;
 
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Layout;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,7 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The data groups that have stopped because they went on without confirmed commits, as the stores' last heartbeats name them.
  *
- * <p>A share that has left such a group may lack those commits too, and its new group cannot know. So this server then serves only
+ * <p>A share that has left such a group may lack those commits too, and its new group cannot know. Another group on the same volumes was rolled
+ * back with it, and may have had no witness. In either case this server serves only
  * operators. The other groups' replicas run on, which lets a recovery still find their logs sound. It runs on the control loop.
  */
 public final class ForkedGroups {
@@ -45,7 +48,7 @@ public final class ForkedGroups {
         Problem found = groupsByStore.values().stream()
                 .flatMap(List::stream)
                 .distinct()
-                .filter(group -> directory.shares().stream().anyMatch(share -> share.mayHaveLeft(group)))
+                .filter(group -> mayHaveHarmedOthers(group, directory))
                 .findFirst()
                 .map(ForkedGroups::describe)
                 .orElse(null);
@@ -56,10 +59,22 @@ public final class ForkedGroups {
         }
     }
 
+    private static boolean mayHaveHarmedOthers(int forked, Directory directory) {
+        Layout layout = directory.layout();
+        List<Integer> volumes = forked > layout.highestGroup()
+                ? List.of()
+                : layout.group(forked).holders().stream().toList();
+        return directory.shares().stream()
+                .anyMatch(share -> share.mayHaveLeft(forked)
+                        || (share.group() != forked
+                                && !Collections.disjoint(
+                                        layout.group(share.group()).holders(), volumes)));
+    }
+
     private static Problem describe(int group) {
         return new Problem(
                 Problem.Code.TRY_ELSEWHERE,
-                ("the gateways serve only operators, as group %d has lost commits, which the shares that have left it may lack too."
+                ("the gateways serve only operators, as group %d has lost commits, and so may the shares that have left it or are on the same volumes."
                                 + " Run 'hawser recover': see 'Recovery' in docs/operations.md")
                         .formatted(group));
     }
