@@ -76,6 +76,9 @@ class RecoverTest {
     private void assertThatBackupsGoOn(Thread follower) throws InterruptedException {
         awaitPresent(follower, "running");
         stop(follow("absent"));
+        assertThat(folder.resolve("absent/00000002.backup"))
+                .as("a base comes before any new log")
+                .exists();
         assertThat(hawser("restore", "--check", folder.resolve("running")).succeeded())
                 .contains("It has a gap");
         assertThat(hawser("restore", "--check", folder.resolve("absent"), "--at", "cluster:" + lostTime)

@@ -6,6 +6,7 @@ import dev.hawser.net.channel.Addresses;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.recovery.Losses;
@@ -94,18 +95,18 @@ final class BuildCommand extends PrintingCommand {
                             "  server %d at %s%s%n",
                             member.id(),
                             member.address(),
-                            describe(rebuild.directory().layout().standingAfterRecovery(member.id()))));
+                            describe(rebuild.directory().layout().server(member.id()))));
         } catch (IOException failure) {
             throw new IllegalStateException(failure.getMessage(), failure);
         }
         return 0;
     }
 
-    private static String describe(Standing standing) {
-        return switch (standing) {
-            case ACTIVE -> "";
+    private static String describe(@Nullable ServerEntry old) {
+        return switch (old == null ? Standing.ACTIVE : old.standing()) {
+            case ACTIVE, REMOVED -> "";
             case DRAINING -> ", which stays drained";
-            case LEAVING, REMOVED -> ", whose removal goes on";
+            case LEAVING -> ", which was being removed. It stays drained until you remove or undrain it";
         };
     }
 

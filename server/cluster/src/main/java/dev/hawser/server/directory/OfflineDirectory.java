@@ -145,8 +145,8 @@ public final class OfflineDirectory implements SealedLog.Player {
     }
 
     /**
-     * The old places are kept if they can all be, as the groups are known to fit into the heaps there. Each server keeps its standing, so a
-     * drain or a removal goes on.
+     * The old places are kept if they can all be, as the groups are known to fit into the heaps there. A drain goes on, and the ids of
+     * removed servers stay barred.
      */
     private static Layout layout(Layout old, Founding founding, IntFunction<Position> watermarks) {
         List<ServerEntry> servers = founding.members().stream()

@@ -432,7 +432,7 @@ class RecoverTest {
 
     @ParameterizedTest
     @CsvSource({"drain, 0", "drain, 30", "remove, 0"})
-    void aDrainOrARemovalGoesOnAfterARecovery(String command, int seconds) {
+    void aServerThatWasBeingDrainedOrRemovedIsDrainedAfterARecovery(String command, int seconds) {
         var story = new Scenario(3, 4, 3);
         story.passMillis(6_000);
         new Operator(story).order(command, Order.forServer(4));
@@ -442,8 +442,7 @@ class RecoverTest {
         story.passMillis(40_000);
 
         Layout layout = Objects.requireNonNull(story.gateway().catalog().layout());
-        assertThat(Objects.requireNonNull(layout.server(4)).standing())
-                .isEqualTo(command.equals("drain") ? Standing.DRAINING : Standing.REMOVED);
+        assertThat(Objects.requireNonNull(layout.server(4)).standing()).isEqualTo(Standing.DRAINING);
         assertThat(layout.replicasOn(4)).isZero();
         assertThat(layout.storeSet().members()).containsExactly(1, 2, 3);
     }
