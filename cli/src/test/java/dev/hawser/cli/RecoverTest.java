@@ -61,11 +61,11 @@ class RecoverTest {
                 }
                 long boxes = running.transact(running.open("berth").counter("boxes")::get);
                 assertThat(boxes).isEqualTo(MOVES);
-                recoverFromOneOldFolder();
+                recoverFromOneOldFolder(follower);
                 while (running.state() != ConnectionState.CLOSED) {
                     Thread.sleep(100);
                 }
-                assertThatBackupsGoOn(follower);
+                assertThatBackupsGoOn();
             } finally {
                 stop(follower);
             }
@@ -73,8 +73,7 @@ class RecoverTest {
     }
 
     /** One of them has had the lost commits, and the other must not take what has survived for the whole history. */
-    private void assertThatBackupsGoOn(Thread follower) throws InterruptedException {
-        awaitPresent(follower, "running");
+    private void assertThatBackupsGoOn() throws InterruptedException {
         stop(follow("absent"));
         assertThat(folder.resolve("absent/00000002.backup"))
                 .as("a base comes before any new log")
@@ -157,7 +156,7 @@ class RecoverTest {
         }
     }
 
-    private void recoverFromOneOldFolder() {
+    private void recoverFromOneOldFolder(Thread follower) throws InterruptedException {
         cluster.server(3).kill();
         TransactionId lost = move();
         lostTime = lost.birth();
@@ -205,6 +204,11 @@ class RecoverTest {
         hawser((Object[]) listing.split(" ", -1)).succeeded();
         hawser("get", "-c", cluster.addresses(), "--as-operator", "yard").succeeded();
         hawser("recover", "reopen", "-c", cluster.addresses()).succeeded();
+        awaitPresent(follower, "running");
+        // The cluster rightly warns until the backup has acknowledged a position after the gap.
+        while (hawser("status", "-c", cluster.addresses()).output().contains("consumer 'backup/")) {
+            Thread.sleep(100);
+        }
         hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
         move();
     }
