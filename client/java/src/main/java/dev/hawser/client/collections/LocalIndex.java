@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.ReadOnly;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
 
     private final StoredMap<K, V> map;
     private final Function<? super V, ? extends @Nullable A> attributeOf;
-    private final Map<A, Set<Key>> keysByAttribute = new HashMap<>();
+    private final Map<Object, Set<Key>> keysByAttribute = new HashMap<>();
     private final Map<Key, MappingException> leftOut = new TreeMap<>();
     private Pages indexed = Pages.EMPTY;
 
@@ -81,20 +82,20 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         if (version != indexed) {
             moveTo(version);
         }
-        return keysByAttribute.getOrDefault(attribute, Set.of()).stream()
+        return keysByAttribute.getOrDefault(comparable(attribute), Set.of()).stream()
                 .limit(limit)
                 .toList();
     }
 
     /** Calls the application's code before changing anything, so that an error leaves the index whole. */
     private void moveTo(Pages version) {
-        List<Move<A>> moves = new ArrayList<>();
+        List<Move> moves = new ArrayList<>();
         indexed.diff(
                 version,
                 map.keys.range(),
-                key -> moves.add(new Move<A>(key, at(indexed, key).attribute(), at(version, key))));
+                key -> moves.add(new Move(key, at(indexed, key).attribute(), at(version, key))));
         boolean wasWhole = leftOut.isEmpty();
-        for (Move<A> move : moves) {
+        for (Move move : moves) {
             Set<Key> old = keysByAttribute.get(move.from());
             if (old != null && old.remove(move.key()) && old.isEmpty()) {
                 keysByAttribute.remove(move.from());
@@ -117,22 +118,27 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         }
     }
 
-    private Reading<A> at(Pages version, Key key) {
+    private Reading at(Pages version, Key key) {
         byte[] object = version.get(key);
         try {
-            return new Reading<>(object == null ? null : attributeOf.apply(map.valueAt(key, object)), null);
+            return new Reading(object == null ? null : comparable(attributeOf.apply(map.valueAt(key, object))), null);
         } catch (MappingException e) {
-            return new Reading<>(null, e);
+            return new Reading(null, e);
         } catch (Exception e) {
             String place = map.share() + ":" + CollectionKey.describe(key);
-            return new Reading<>(
+            return new Reading(
                     null, new MappingException("The index's function threw " + e + " for " + place + ".", e));
         }
     }
 
-    /** An entry's attribute, or why it could not be found. An absent entry has neither. */
-    private record Reading<A>(
-            @Nullable A attribute, @Nullable MappingException failure) {}
+    /** An array equals only itself. */
+    private static @Nullable Object comparable(@Nullable Object attribute) {
+        return attribute instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : attribute;
+    }
 
-    private record Move<A>(Key key, @Nullable A from, Reading<A> to) {}
+    /** An entry's attribute, or why it could not be found. An absent entry has neither. */
+    private record Reading(
+            @Nullable Object attribute, @Nullable MappingException failure) {}
+
+    private record Move(Key key, @Nullable Object from, Reading to) {}
 }

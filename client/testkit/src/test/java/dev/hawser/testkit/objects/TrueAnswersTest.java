@@ -136,6 +136,17 @@ class TrueAnswersTest extends TwoProcesses {
         }
     }
 
+    @Test
+    void anIndexFindsBytesByTheirContents() throws Exception {
+        SharedMap<String, byte[]> tags = yard.map("tags", byte[].class);
+        us.run(tx -> tags.put(tx, "a", new byte[] {7}));
+        Index<byte[], String, byte[]> index = tags.index(tag -> tag);
+
+        assertThat(index.find(us.snapshot(), new byte[] {7})).containsOnlyKeys("a");
+        us.run(tx -> tags.delete(tx, "a"));
+        assertThat(index.find(us.snapshot(), new byte[] {7})).isEmpty();
+    }
+
     /** Throws as Kotlin does. */
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     private static <T, E extends Exception> T throwChecked(Object cause) throws E {
