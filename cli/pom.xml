@@ -11,6 +11,10 @@
   <artifactId>hawser-cli</artifactId>
   <description>The hawser command</description>
 
+  <properties>
+    <forkCount>0.07C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
