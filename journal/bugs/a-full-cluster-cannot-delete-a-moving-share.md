@@ -1,6 +1,6 @@
 # A move in a full cluster hangs, and its share cannot be deleted
 
-Reports: none. Harm: hang. State: open.
+Reports: none. Harm: hang. State: fixed.
 
 **Found by** the tester of several groups.
 
@@ -8,6 +8,8 @@ Reports: none. Harm: hang. State: open.
 
 **Cause.** A target logs no piece while a heap is full, and it called a move off only if it had logged one.
 
-**Test.** `LittleRoomTest.aMoveThatHasCopiedNothingWhenTheHeapsFillIsCalledOffAndItsShareCanBeDeleted` is expected to fail.
+**Fix.** The target calls the move off whenever it has no room for a piece, the first included. That covers the moves of splits and merges too. A merge begins no further moves while a heap is full.
 
-**For users.** A share that is told to move in a full cluster cannot be deleted until it is told to move back.
+**Cost.** A move in a full cluster no longer waits for room, and must be ordered again.
+
+**Test.** `LittleRoomTest.aMoveThatHasCopiedNothingWhenTheHeapsFillIsCalledOffAndItsShareCanBeDeleted` failed before the fix.

@@ -1,6 +1,6 @@
 # After a rolling restart of a full cluster, every `find` fails
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of stress.
 
@@ -8,6 +8,9 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** Indexes live in memory. A replica built no plain index while the cluster was full, though the room of one that a restart had dropped was free.
 
-**Test.** `LittleRoomTest.anIndexAnswersAfterARollingRestartOfAFullCluster` is expected to fail.
+**Fix.** In a full cluster a replica builds plain indexes, the oldest first, while its own objects take under 60% of its heap. Those that were whole before fit, as they were counted when the cluster filled. That also covers a share that an index reads again after a move was called off, and the rebuilding after a very large batch.
+Telling old indexes from new ones was considered, but nothing on disk says which were whole.
 
-**For users.** After a restart in a full cluster, an index that is not unique does not answer until there is room.
+**Cost.** A plain index that is created in a full cluster is built as well, up to that 60%.
+
+**Test.** `LittleRoomTest.anIndexAnswersAfterARollingRestartOfAFullCluster` failed before the fix.

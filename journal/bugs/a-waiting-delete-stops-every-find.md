@@ -1,6 +1,6 @@
 # A deletion that waits stops every `find` on a healthy group's index
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of several groups.
 
@@ -8,6 +8,8 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** A leader turned a lookup back if it named a share whose deletion the group had logged. But the directory lists that share until its doubts have ended.
 
-**Test.** `FindBesideAnOutageTest.itAnswersWhileADeletionWaitsForACommitInDoubt` is expected to fail.
+**Fix.** A leader leaves out a share whose deletion it has logged, as a fetch already calls it deleted. The answer holds only from the time at which the index dropped the share, so it cannot be joined with an earlier answer of another group. The same holds if the directory goes down in the middle of a deletion.
 
-**For users.** While the deletion of a share waits for a lost group, `find` fails on every index that covers the share.
+**Cost.** None.
+
+**Test.** `FindBesideAnOutageTest.itAnswersWhileADeletionWaitsForACommitInDoubt` failed before the fix.

@@ -14,7 +14,7 @@ Then every ticket for the share is of that version or an earlier one. Each was d
 A force may take a version from a group's log. A forced group reads the directory before it serves, and now logs that version.
 
 **Cost.** A deletion takes one more entry in the share's group, and **cannot begin while that group is down**. Before, it began, and finished when the group was back.
-Without the directory, `create` takes 0.3 s longer. It still fails for a share whose deletion has been asked for and not called off, since only the directory can decide that, and for one whose move the directory has not seen end.
+Without the directory, `create` takes 0.3 s longer. It still fails for a share whose deletion has been asked for and not called off, since only the directory can decide that. A share whose move the directory has not seen end was [mended later](find-needs-the-directory.md).
 It also fails for a group's shares if the version that the group has logged was lost to all running servers, until the directory is forced.
 `NoteDeletion`, `Vouch` and `Agreed` between servers are new, and a group's log and checkpoint have changed.
 

@@ -1,6 +1,6 @@
 # Outcomes expire while a hung disk keeps a group down
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of disks and outcomes.
 
@@ -8,6 +8,8 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** A group counted as up while its leader announced itself, which a leader that can commit nothing still does.
 
-**Test.** `OutcomesInAnOutageTest.anIdResolvesOnceAHungDiskIsBack` is expected to fail.
+**Fix.** A group counts as up only while the index in its announcements has advanced within two seconds. Even an idle group has a batch each second. A split goes by the same rule.
 
-**For users.** If hung disks keep one of several groups down for over an hour, ids from before that resolve as expired.
+**Cost.** Up to two seconds of each hang still count. Outcomes are kept a little longer while a group's batches take over two seconds.
+
+**Test.** `OutcomesInAnOutageTest.anIdResolvesOnceAHungDiskIsBack` failed before the fix.

@@ -29,7 +29,7 @@ The directory could tell group 1 the true number afresh. It would first have to 
 `ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
 On six real stores, two of the directory's three were killed. Ten unused ids resolved, ten were adopted, twenty races of maker and adopter each had one commit, and the first twenty stayed shut in a group that was added later.
 
-**For users.** While the directory is down, `resolve` of an id that has not committed says unknown if adding a group was begun and not completed, or if an earlier release had forced group 1.
+**For users.** While the directory is down, `resolve` of an id that has not committed says unknown, and `find` on a plain index fails, if adding a group was begun and not completed, or if an earlier release had forced group 1.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
 

@@ -1,6 +1,6 @@
 # Two unique indexes can make it impossible to create their shares
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of several groups.
 
@@ -8,6 +8,8 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** A new index took its group from its shares or from a wider index. It ignored indexes that were narrower, or that overlapped it only in part.
 
-**Test.** `IndexTest.uniqueIndexesThatMayCoverOneShareAreNotGivenDifferentGroups` is expected to fail.
+**Fix.** A new unique index looks at every unique one whose pattern overlaps its own. If it has no shares, it takes their group. If their groups differ, it is refused, and the message says what to do.
 
-**For users.** Two unique indexes whose patterns overlap can get different groups, and no share that matches both can then be created.
+**Cost.** A pair that an earlier release has accepted stays until one of them is dropped.
+
+**Test.** `IndexTest.uniqueIndexesThatMayCoverOneShareAreNotGivenDifferentGroups` failed before the fix.

@@ -25,6 +25,8 @@ const SHARES_AT_ONCE = 32;
 const END_OF_KEYS = '\xff';
 /** A moment that lies less far in the future is taken for the present. */
 const MAX_CLOCK_ERROR_MS = 60_000;
+/** As the known version, this lets the answer leave out the shares, so that it does not need the directory. */
+const TIMES_ONLY = Number.MAX_SAFE_INTEGER;
 
 /** Narrows a search of the history. */
 export interface HistoryQuery {
@@ -72,7 +74,7 @@ export class Past {
 
   async *history({ collection, key, since, until }: HistoryQuery): AsyncGenerator<FeedCommit> {
     const { pattern } = this;
-    const { history, latest } = await this.#present();
+    const { history, latest } = await this.#present(TIMES_ONLY);
     const end = until ? Math.min(latest, (await this.#find(until)).time) : latest;
     const from = since && (await this.#find(since));
     const start = from ? (from.laterAfter ?? from.time) : await this.#startBy(Infinity);
@@ -172,8 +174,8 @@ export class Past {
     return tree;
   }
 
-  #present(): Promise<Incoming<'present'>> {
-    return this.requests.ask({ kind: 'askPresent', pattern: this.pattern, knownVersion: 0 }, this.deadlineMs);
+  #present(knownVersion = 0): Promise<Incoming<'present'>> {
+    return this.requests.ask({ kind: 'askPresent', pattern: this.pattern, knownVersion }, this.deadlineMs);
   }
 
   async #find(moment: Date): Promise<Incoming<'timeFound'>> {
@@ -198,7 +200,7 @@ export class Past {
     reply: Reply | Incoming<'notRetained'>,
   ): Promise<Reply> {
     if (reply.kind !== 'notRetained') return reply;
-    const { history } = await this.#present();
+    const { history } = await this.#present(TIMES_ONLY);
     throw new NotRetainedError(undefined, `${nameOf(history)}-${endOfTime(reply.wholeAfter)}`);
   }
 }

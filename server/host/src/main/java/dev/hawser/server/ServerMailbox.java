@@ -49,6 +49,7 @@ record ServerMailbox(
         } else if (message instanceof ToServer.Leading leading) {
             if (!heartbeats.isSuspect(from, leading.group())) {
                 paths.leaders().onLeading(leading.group(), from, leading.term(), leading.settled());
+                paths.leaders().group(leading.group()).onApplied(leading.index());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);
             }

@@ -7,6 +7,7 @@ import dev.hawser.HistoryQuery;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Instant;
 import java.util.HashSet;
@@ -35,7 +36,7 @@ public final class HistorySearch {
         long limit = until == null
                 ? Objects.requireNonNullElse(untilTime, Long.MAX_VALUE)
                 : waiter.await(() -> feeds.timeAt(until));
-        ToProcess.Present present = waiter.await(() -> feeds.present(query.pattern(), 0));
+        ToProcess.Present present = waiter.await(() -> feeds.present(query.pattern(), ToGateway.AskPresent.TIMES_ONLY));
         long end = Math.min(present.latest(), limit);
         long start = from == null ? startOf(feeds, sinceTime, limit) : from.laterAfter();
         if (start >= end) {

@@ -274,6 +274,9 @@ public sealed interface ToGateway extends Message {
 
     /** Asks for the shares of a pattern, unless the directory still has the known version, and then for the groups' times. */
     record AskPresent(int request, String pattern, long knownVersion) implements ToGateway, FeedRequest {
+        /** As the known version, this says that the shares may be left out, so that the answer does not need the directory. */
+        public static final long TIMES_ONLY = (1L << 53) - 1;
+
         @Override
         public void write(ByteWriter out) {
             out.writeByte(85).writeVarint(request).writeString(pattern).writeVarint(knownVersion);

@@ -71,9 +71,11 @@ public record Indexes(long orderedAt, List<IndexEntry> all) {
         List<ShareEntry> shares = directory.shares().stream()
                 .filter(share -> NamePatterns.matches(pattern, share.name()))
                 .toList();
-        IndexEntry wider = pinning(pattern);
+        List<IndexEntry> overlapping = all.stream()
+                .filter(index -> index.isUnique() && NamePatterns.overlap(index.pattern(), pattern))
+                .toList();
         int home = shares.isEmpty()
-                ? (wider == null ? Merges.SURVIVOR : wider.home())
+                ? (overlapping.isEmpty() ? Merges.SURVIVOR : overlapping.get(0).home())
                 : shares.get(0).group();
         for (ShareEntry share : shares) {
             Refusal.unless(!share.isMoving(), "'%s' is moving; create the index once that has ended", share.name());
@@ -84,6 +86,14 @@ public record Indexes(long orderedAt, List<IndexEntry> all) {
                     home,
                     share.name(),
                     share.group());
+        }
+        for (IndexEntry other : overlapping) {
+            Refusal.unless(
+                    other.home() == home,
+                    "this index needs its shares in group %d, but the unique index '%s' may cover some too, and needs them in group %d; drop that, and create it again after this one",
+                    home,
+                    other.name(),
+                    other.home());
         }
         if (home != Merges.SURVIVOR) {
             directory.layout().merges().refuseIfUnderWay("only group 1 can have a unique index");

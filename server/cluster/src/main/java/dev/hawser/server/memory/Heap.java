@@ -41,6 +41,9 @@ public final class Heap {
     /** A full cluster must still take deletes, and a write of the largest object. */
     private static final long LEAST_WORK_BYTES = 4 << 20;
 
+    /** Indexes that are being built may take the objects up to this. It is past full, as a restart must get back those that it had. */
+    private static final int INDEXES_PERCENT = 60;
+
     /** A gateway's copies may take the data up to this. */
     private static final int COPIES_PERCENT = 70;
 
@@ -90,8 +93,8 @@ public final class Heap {
      */
     public record Report(long dataBytes, long historyBytes, long copyBytes, long heapBytes) {
         public Level level() {
-            long lastingPercent = percentOf(dataBytes - historyBytes - copyBytes);
-            long excessPercent = percentOf(historyBytes) - HISTORY_PERCENT - Math.max(0, FULL_PERCENT - lastingPercent);
+            long excessPercent =
+                    percentOf(historyBytes) - HISTORY_PERCENT - Math.max(0, FULL_PERCENT - lastingPercent());
             if (excessPercent >= ADMINS_DELETES_PERCENT) {
                 return excessPercent >= RESOLVES_PERCENT ? Level.CLOSED : Level.ONLY_RESOLVES;
             } else if (excessPercent >= 0) {
@@ -118,6 +121,10 @@ public final class Heap {
                             .formatted(historyBytes >> 20);
             return "data takes %d%% of the heap of server %d (%d of %d MB), %s.%s Delete some, raise 'memory', or add servers"
                     .formatted(percentOf(dataBytes), server, dataBytes >> 20, heapBytes >> 20, consequence, history);
+        }
+
+        private long lastingPercent() {
+            return percentOf(dataBytes - historyBytes - copyBytes);
         }
 
         private long percentOf(long bytes) {
@@ -258,6 +265,10 @@ public final class Heap {
     /** Returns the level of the fullest running server. Any gateway may hold any share, so that holds for all groups. */
     public Level clusterLevel() {
         return clusterLevel;
+    }
+
+    public boolean hasRoomForIndexes() {
+        return report().lastingPercent() < INDEXES_PERCENT;
     }
 
     public boolean isClusterFull() {

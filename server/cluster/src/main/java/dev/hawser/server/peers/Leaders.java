@@ -40,6 +40,8 @@ public final class Leaders {
         private final long knownSinceMicros = monotonicMicros.getAsLong();
         private volatile @Nullable Leader leader;
         private volatile boolean blamed;
+        private volatile long appliedIndex;
+        private volatile long advancedAtMicros = knownSinceMicros;
 
         private Group() {}
 
@@ -54,6 +56,19 @@ public final class Leaders {
         public boolean isAnnounced() {
             Leader known = leader;
             return known != null && monotonicMicros.getAsLong() - known.heardAtMicros() <= silence.suspectMicros();
+        }
+
+        /** Takes the index up to which a leader has announced that it has applied its log. */
+        public void onApplied(long index) {
+            if (index != appliedIndex) {
+                appliedIndex = index;
+                advancedAtMicros = monotonicMicros.getAsLong();
+            }
+        }
+
+        /** Tells whether its log advances, as even an idle group's does. A leader whose disks hang still announces itself. */
+        public boolean isCommitting() {
+            return isAnnounced() && monotonicMicros.getAsLong() - advancedAtMicros <= silence.unreachableMicros();
         }
 
         /** Tells whether no leader has announced itself for longer than a failover takes. */

@@ -181,6 +181,19 @@ public sealed interface ToHistory extends Message {
         }
     }
 
+    /**
+     * Answers {@code ToGroup.AskExtent}.
+     *
+     * @param highestShare no share with a higher id has ever had an object in the group, or is about to
+     * @param mostGroups from group 1: no group with a higher number has been added
+     */
+    record Extent(long request, int highestShare, int mostGroups) implements ToHistory {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(190).writeLong(request).writeVarint(highestShare).writeVarint(mostGroups);
+        }
+    }
+
     /** Answers {@code ToGroup.AskHolders}. The hits hold at each time from {@code since} to {@code through}. */
     record Holders(long request, Bookmark bookmark, int storeSet, long since, long through, List<Hit> hits)
             implements ToHistory {
@@ -230,6 +243,7 @@ public sealed interface ToHistory extends Message {
             case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
             case 90 -> new Extracted(in.readLong(), Bookmark.read(in), in.readInt(), Extract.read(in));
             case 91 -> new Unreadable(in.readLong(), Problem.read(in));
+            case 190 -> new Extent(in.readLong(), in.readInt(), in.readInt());
             case 92 ->
                 new Holders(
                         in.readLong(),

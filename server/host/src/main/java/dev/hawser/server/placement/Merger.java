@@ -5,6 +5,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.memory.Heap;
 import java.util.List;
 
 /**
@@ -43,7 +44,9 @@ public final class Merger {
                 .toList();
         if (source == 0 && shares.moving().isEmpty()) {
             submit(new MergeStep.EndGroups());
-        } else if (!next.isEmpty() && new Rooms(directory.layout(), control.paths()).obstacleToMerge() == null) {
+        } else if (!next.isEmpty()
+                && !control.paths().liveness().fullestHeap(Heap.Level.ROOMY).isAtLeast(Heap.Level.FULL)
+                && new Rooms(directory.layout(), control.paths()).obstacleToMerge() == null) {
             submit(new MergeStep.MoveShares(next));
         }
     }

@@ -206,8 +206,8 @@ public final class Splitter {
         Refusal.unless(away.isEmpty(), "servers %s are down, or have only just started", away);
         Refusal.unless(
                 layout.dataGroups().stream()
-                        .allMatch(group -> paths.leaders().group(group).isAnnounced()),
-                "a group has no leader");
+                        .allMatch(group -> paths.leaders().group(group).isCommitting()),
+                "a group has no leader that can commit");
         int leader = target.preferredLeader();
         Refusal.unless(
                 !paths.liveness().isFarBusier(leader) && !control.slowLeaders().isSlow(leader),

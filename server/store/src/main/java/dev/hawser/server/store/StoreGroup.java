@@ -236,11 +236,11 @@ public final class StoreGroup {
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
-    /** That takes a gateway, and all leaders. The directory's does not announce itself, but a replica is fit to lead only while it has one. */
+    /** That takes a gateway, and that all groups commit. The directory's leader does not announce itself, but a replica is fit to lead only while it has one. */
     private boolean canIdsBeResolved() {
         Paths paths = context.paths();
         return IntStream.rangeClosed(1, context.roster().highestGroup())
-                        .allMatch(group -> paths.leaders().group(group).isAnnounced())
+                        .allMatch(group -> paths.leaders().group(group).isCommitting())
                 && context.roster().servers().stream()
                         .anyMatch(server -> paths.liveness().isFitToLead(server, 0))
                 && paths.liveness().isAnyGatewayServing();

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Indexes that the servers keep. Seeds have them too, with races and faults. */
 class IndexTest {
@@ -104,9 +103,6 @@ class IndexTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/two-unique-indexes-forbid-new-shares.md",
-            withExceptions = AssertionError.class)
     void uniqueIndexesThatMayCoverOneShareAreNotGivenDifferentGroups() {
         story.await(client.hawser()
                 .adminAsync(

@@ -15,7 +15,6 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three stores with small heaps each hold both groups. Nearly all data is in {@code share0}, in group 1. */
 class LittleRoomTest {
@@ -29,9 +28,6 @@ class LittleRoomTest {
     private int keys;
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-full-cluster-cannot-delete-a-moving-share.md",
-            withExceptions = AssertionError.class)
     void aMoveThatHasCopiedNothingWhenTheHeapsFillIsCalledOffAndItsShareCanBeDeleted() {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
         operator.order("move", Order.forMove("share0", 2));
@@ -46,9 +42,6 @@ class LittleRoomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-move-makes-the-cluster-refuse-writes.md",
-            withExceptions = AssertionError.class)
     void aMoveThatCannotFitFailsNoWriter() {
         fillTo(36);
 
@@ -62,9 +55,16 @@ class LittleRoomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-full-cluster-loses-find-at-a-restart.md",
-            withExceptions = AssertionError.class)
+    void aMoveThatJustFitsArrives() {
+        fillTo(22);
+
+        operator.order("move", Order.forMove("share0", 2));
+        operator.awaitStatus(status -> status.movingShares().isEmpty());
+
+        assertThat(story.gateway().catalog().share("share0")).hasFieldOrPropertyWithValue("group", 2);
+    }
+
+    @Test
     void anIndexAnswersAfterARollingRestartOfAFullCluster() {
         put("share0");
         createIndex("numbers");

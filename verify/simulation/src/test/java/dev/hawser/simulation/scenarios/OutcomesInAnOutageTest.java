@@ -12,7 +12,6 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No id can be resolved while a group, the directory or every gateway is down. That time must not count against the time for which outcomes are kept. */
 class OutcomesInAnOutageTest {
@@ -44,7 +43,6 @@ class OutcomesInAnOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/outcomes-expire-while-a-disk-hangs.md", withExceptions = AssertionError.class)
     void anIdResolvesOnceAHungDiskIsBack() {
         var site = new Scenario(
                 Shapes.of(Shape.plain(1, 3, 2), 2, 500, story.cluster.shape().store()));

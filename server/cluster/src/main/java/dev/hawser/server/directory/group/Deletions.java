@@ -54,6 +54,16 @@ public final class Deletions {
 
     private record Question(long deadlineMicros, Runnable onAgreed) {}
 
+    /** A group that is asked to vouch for a copy of the directory, and for having had these shares ever since. */
+    private record Voucher(int group, List<ShareEntry> shares) {
+        ToGroup question(long request, History history) {
+            List<Integer> ids = shares.stream().map(ShareEntry::id).toList();
+            List<Integer> moves = shares.stream().map(ShareEntry::moves).toList();
+            return new ToGroup.Given(
+                    List.of(history.bookmark()), new ToGroup.Vouch(request, history.risingVersion(), ids, moves));
+        }
+    }
+
     /** Passes on the first of several answers. */
     private static final class First<T> implements Answer<T> {
         private final Answer<T> answer;
@@ -203,19 +213,28 @@ public final class Deletions {
             byGroup.computeIfAbsent(share.group(), group -> new ArrayList<>()).add(share);
         }
         History history = known.history();
-        Set<Integer> awaited = new HashSet<>(byGroup.keySet());
+        // Each need is met by any one of its vouchers.
+        List<List<Voucher>> needs = new ArrayList<>();
         byGroup.forEach((group, shares) -> {
-            List<Integer> ids = shares.stream().map(ShareEntry::id).toList();
-            List<Integer> moves = shares.stream().map(ShareEntry::moves).toList();
-            LongFunction<ToGroup> question = request -> new ToGroup.Given(
-                    List.of(history.bookmark()), new ToGroup.Vouch(request, history.risingVersion(), ids, moves));
-            ask(group, question, () -> {
-                awaited.remove(group);
-                if (awaited.isEmpty()) {
-                    answer.accept(known);
-                }
-            });
+            needs.add(List.of(new Voucher(
+                    group, shares.stream().filter(share -> !share.isMoving()).toList())));
+            // A move may have ended unheard. A later ticket was then noted in the source or in the target, so both must
+            // vouch.
+            shares.stream()
+                    .filter(ShareEntry::isMoving)
+                    .forEach(share -> needs.add(List.of(
+                            new Voucher(group, List.of(share)),
+                            new Voucher(share.movingTo(), List.of(share.afterMove(share.movingTo()))))));
         });
+        for (List<Voucher> need : List.copyOf(needs)) {
+            for (Voucher voucher : need) {
+                ask(voucher.group, request -> voucher.question(request, history), () -> {
+                    if (needs.remove(need) && needs.isEmpty()) {
+                        answer.accept(known);
+                    }
+                });
+            }
+        }
     }
 
     private static boolean isThreatened(ShareEntry share) {

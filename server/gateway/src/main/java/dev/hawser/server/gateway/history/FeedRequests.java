@@ -197,7 +197,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
         long timeOfDayMicros = exchange.routes.loop().wallMicros();
         // It is read first, so the list is at least as new. It is never 0, which stands for no known version.
         long version = exchange.catalog.risingVersion() + 1;
-        if (version == ask.knownVersion()) {
+        if (version == ask.knownVersion() || ask.knownVersion() == ToGateway.AskPresent.TIMES_ONLY) {
             tellPresent(ask, version, List.of(), timeOfDayMicros);
         } else {
             exchange.catalog.list(

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.lookup;
 
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -79,6 +81,20 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                                         ? ToHistory.Unreadable.ELSEWHERE
                                         : why);
                     }
+                }));
+    }
+
+    /** Answers with the entry of a moving share, as it will be after the move if its source no longer serves it. */
+    void locate(ShareEntry share, Reader reader, Answer<ShareEntry> answer) {
+        askLeader(
+                share.group(),
+                reader,
+                request -> new ToGroup.AskExtract(
+                        routes.lane(), request, share.id(), share.moves(), 0, false, Selection.of(Key.EMPTY)),
+                answer.after(reply -> {
+                    boolean hasLeft = reply instanceof ToHistory.Unreadable no
+                            && no.problem().equals(ToHistory.Unreadable.ELSEWHERE);
+                    answer.accept(hasLeft ? share.afterMove(share.movingTo()) : share);
                 }));
     }
 

@@ -41,7 +41,7 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished"));
             } else if (index != null) {
-                plan(directory, index);
+                followingMoves(directory, index).plan(directory, index, index.sharesAmong(directory.shares()));
             } else if (afresh) {
                 String quoted = name.substring(0, Math.min(name.length(), MAX_QUOTED_CHARS));
                 answer.fail(new Problem(
@@ -52,9 +52,32 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
         }));
     }
 
-    private void plan(Directory directory, IndexEntry index) {
+    /** The groups end a move by themselves, and the directory may be down. So a lookup that is turned back asks them, and tries once more. */
+    private Lookup followingMoves(Directory directory, IndexEntry index) {
+        return new Lookup(fetches, reader, name, value, Answer.of(answer::accept, problem -> {
+            Map<Integer, ShareEntry> shares = new TreeMap<>();
+            index.sharesAmong(directory.shares()).forEach(share -> shares.put(share.id(), share));
+            List<Integer> moving = shares.values().stream()
+                    .filter(ShareEntry::isMoving)
+                    .map(ShareEntry::id)
+                    .toList();
+            if (moving.isEmpty() || !problem.equals(ToHistory.Unreadable.ELSEWHERE)) {
+                answer.fail(problem);
+                return;
+            }
+            Exchange.<ShareEntry>askEach(
+                    moving,
+                    (id, result) -> fetches.locate(Objects.requireNonNull(shares.get(id)), reader, result),
+                    answer.after(located -> {
+                        located.forEach(share -> shares.put(share.id(), share));
+                        plan(directory, index, List.copyOf(shares.values()));
+                    }));
+        }));
+    }
+
+    private void plan(Directory directory, IndexEntry index, List<ShareEntry> shares) {
         Map<Integer, List<Integer>> sharesByGroup = new TreeMap<>();
-        for (ShareEntry share : index.sharesAmong(directory.shares())) {
+        for (ShareEntry share : shares) {
             Problem problem = reader.problemWith(share);
             if (problem == null) {
                 sharesByGroup
@@ -131,14 +154,8 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
             return;
         }
         // An object may have gone to a new share, in a group that has not been asked.
-        fetches.catalog().read(true, fetches.routes().loop(), answer.after(latest -> {
-            if (latest.indexes().all().contains(index)
-                    && index.sharesAmong(latest.shares()).stream()
-                            .allMatch(share -> share.id() <= directory.shares().highestId())) {
-                fetches.order(time, storeSet, hits, answer);
-            } else {
-                answer.fail(ToHistory.Unreadable.ELSEWHERE);
-            }
-        }));
+        new NewSharesCheck(
+                        fetches, reader, directory, answer.after(passed -> fetches.order(time, storeSet, hits, answer)))
+                .start(index, time);
     }
 }

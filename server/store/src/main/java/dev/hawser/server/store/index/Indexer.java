@@ -56,6 +56,7 @@ public final class Indexer {
             if (index == null) {
                 index = new ValueIndex(entry, context.loop().random().nextLong());
                 index.highestWrittenShare = state.highestShare();
+                index.builtAt = state.last();
                 indexes.put(entry.serial(), index);
             }
             if (isNew || !directory.shares().equals(shares)) {
@@ -76,6 +77,7 @@ public final class Indexer {
         for (IndexedShare share : index.shares.values()) {
             if (!serves(share.entry) || moveOf(share.entry) != share.move) {
                 index.drop(share);
+                index.builtAt = state.last();
             }
         }
         for (ShareEntry share : index.matching.values()) {
@@ -97,10 +99,7 @@ public final class Indexer {
     private void readSlice() {
         isSliceDue = false;
         for (ValueIndex index : indexes.values()) {
-            // Writes wait for an index that is enforced, even those that would make room.
-            if (index.unread.isEmpty()
-                    || (context.heap().isClusterFull()
-                            && !state.uniqueIndexes().all().contains(index.entry))) {
+            if (index.unread.isEmpty() || !mayGrow(index)) {
                 continue;
             }
             for (int left = OBJECTS_PER_SLICE; left > 0 && !index.unread.isEmpty(); ) {
@@ -113,6 +112,22 @@ public final class Indexer {
                 context.loop().schedule(PAUSE_MICROS, () -> state.whenCaughtUp(context.loop(), this::readSlice));
             }
         }
+    }
+
+    private boolean mayGrow(ValueIndex index) {
+        if (!context.heap().isClusterFull()) {
+            return true;
+        } else if (index.entry.isUnique()) {
+            // Writes wait for an index that is enforced, even those that would make room.
+            return state.uniqueIndexes().all().contains(index.entry);
+        }
+        // Nothing records which were whole before a restart. The oldest goes first, so that no newer one takes its
+        // room.
+        return context.heap().hasRoomForIndexes()
+                && indexes.values().stream()
+                        .noneMatch(other -> other.entry.serial() < index.entry.serial()
+                                && !other.entry.isUnique()
+                                && !other.unread.isEmpty());
     }
 
     /** Reads about so many objects, and returns how many more the slice has room for. */

@@ -207,7 +207,7 @@ public final class ValueIndex {
         return duplicated.isEmpty() ? Holders.NONE : first(duplicated.first());
     }
 
-    long heldBytes() {
+    public long heldBytes() {
         return heldBytes;
     }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * <p>A piece is asked for only when the one before has been applied, so a move takes at most one small command of each batch. All that
  * must last is in the log, and a new leader starts with a new pass.
  *
- * <p>It has the move called off if the copy has filled a heap, or if the share is rewritten so fast that the writers would wait long for
+ * <p>It has the move called off if the copy would fill a heap, or if the share is rewritten so fast that the writers would wait long for
  * the last pass.
  */
 final class Arrivals {
@@ -34,9 +34,11 @@ final class Arrivals {
     private final GroupContext context;
     private final Moves moves;
     private final Batcher batcher;
+    private final RoomForArrivals room;
     private final Map<Integer, Pull> pulls = new TreeMap<>();
 
-    Arrivals(GroupContext context, Moves moves, Batcher batcher) {
+    Arrivals(GroupContext context, Moves moves, Batcher batcher, RoomForArrivals room) {
+        this.room = room;
         this.context = context;
         this.moves = moves;
         this.batcher = batcher;
@@ -45,8 +47,9 @@ final class Arrivals {
     /** A share that is to arrive by a move. */
     record Wanted(int share, int move, int source) {}
 
-    /** Takes the shares that are to come to this group, at every tick. */
-    void pursue(List<Wanted> incoming) {
+    /** Takes the shares that are to come to this group, and the number of groups to which any are moving, at every tick. */
+    void pursue(List<Wanted> incoming, int targets) {
+        room.tick(targets);
         pulls.values().removeIf(pull -> pull.isOver() || !incoming.contains(pull.wanted));
         for (Wanted wanted : incoming) {
             pulls.computeIfAbsent(wanted.share(), unused -> new Pull(wanted)).tick();
@@ -153,16 +156,17 @@ final class Arrivals {
             patienceMicros = context.settings().askForVotesMicros() + 2 * waitedMicros;
             repeats = 0;
             // Once the share is sealed, it must arrive however full the heap is.
-            boolean lacksRoom = context.heap().isClusterFull() && !piece.sealed();
-            if (lacksRoom && moves.placeOf(share).move() == move) {
-                callOff("a heap has become full while it was being copied");
+            boolean lacksRoom = !piece.sealed() && !callingOff && !room.isLeftFor(piece);
+            if (lacksRoom) {
+                callOff("a heap has no room for its copy");
             }
             // In all these cases the next tick starts another pass.
-            if ((piece.number() > 0 && !piece.cutAt().equals(cutAt)) || lacksRoom || (callingOff && !piece.sealed())) {
+            if ((piece.number() > 0 && !piece.cutAt().equals(cutAt)) || (callingOff && !piece.sealed())) {
                 return;
             }
             cutAt = piece.cutAt();
             logging = true;
+            room.onLogging(piece);
             batcher.log(new Command.TakePiece(piece), Haste.NEXT, unused -> onLogged(ask, piece));
         }
 
@@ -177,6 +181,7 @@ final class Arrivals {
 
         private void onLogged(ToGroup.AskPiece ask, SharePiece piece) {
             logging = false;
+            room.onLogged(piece);
             if (isOver()) {
                 return;
             }

@@ -84,6 +84,13 @@ final class IndexReader {
         }
     }
 
+    void onAsk(int server, ToGroup.AskExtent ask) {
+        waiting.afterBatch(ask.time(), () -> {
+            var extent = new ToHistory.Extent(ask.request(), state.highestShareEverMet(), state.mostGroups());
+            context.courier().send(ToHistory.ofLane(server, ask.lane()), extent);
+        });
+    }
+
     private @Nullable ValueIndex whole(long serial) {
         ValueIndex index = state.indexes().get(serial);
         return index != null && index.isWhole() ? index : null;
@@ -123,7 +130,11 @@ final class IndexReader {
             }
             for (int id : ask.shares()) {
                 ShareEntry share = index.followed(id, state.moves().placeOf(id).move());
-                if (share == null || state.deleted().contains(id)) {
+                // The directory lists a deleted share until its doubts have ended. The index drops it within a tick.
+                boolean isDeleted = state.deleted().contains(id);
+                if (share == null && isDeleted) {
+                    continue;
+                } else if (share == null || isDeleted) {
                     return ToHistory.Unreadable.ELSEWHERE;
                 }
                 shares.put(id, share);

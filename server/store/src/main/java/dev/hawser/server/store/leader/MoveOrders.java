@@ -67,10 +67,15 @@ final class MoveOrders {
                 }
             });
         }
-        arrivals.pursue(shares.moving().stream()
-                .filter(share -> share.movingTo() == group && !missed.contains(share))
-                .map(share -> new Arrivals.Wanted(share.id(), share.moves() + 1, share.group()))
-                .toList());
+        arrivals.pursue(
+                shares.moving().stream()
+                        .filter(share -> share.movingTo() == group && !missed.contains(share))
+                        .map(share -> new Arrivals.Wanted(share.id(), share.moves() + 1, share.group()))
+                        .toList(),
+                (int) shares.moving().stream()
+                        .mapToInt(ShareEntry::movingTo)
+                        .distinct()
+                        .count());
         List<ShareEntry> ended = new ArrayList<>();
         for (ShareEntry share : shares.moving()) {
             int move = share.moves() + 1;

@@ -31,6 +31,7 @@ import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -289,6 +290,16 @@ public final class GroupState extends GroupView {
         return highest[0];
     }
 
+    /** Also counts the shares that have moved, have been deleted, or are only in prepared attempts. */
+    public int highestShareEverMet() {
+        var ids = new IntSummaryStatistics();
+        ids.accept(highestShare());
+        ids.accept(deleted.highest());
+        moves.places.forEach((id, place) -> ids.accept(id));
+        undecided.all().forEach(prepared -> prepared.attempt().parts().forEach(part -> ids.accept(part.share())));
+        return ids.getMax();
+    }
+
     public ReadOnly readOnly() {
         return readOnly;
     }
@@ -450,7 +461,7 @@ public final class GroupState extends GroupView {
     }
 
     /** See {@link ToLane.Fenced}. A past force may have taken the news of a growth. */
-    private int mostGroups() {
+    public int mostGroups() {
         return pastForces.exist() ? Integer.MAX_VALUE : expectedGroups;
     }
 
