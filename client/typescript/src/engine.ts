@@ -100,6 +100,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
 
   onMessage(message: ToProcess): void {
     if ('time' in message) this.ids.onLoggedTime(message.time);
+    if (message.kind === 'committed' || (message.kind === 'fetched' && this.calls.count > 0)) this.#outages.onServed();
     switch (message.kind) {
       case 'welcome':
         return this.#onWelcome(message);

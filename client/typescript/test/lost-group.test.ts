@@ -109,6 +109,36 @@ test('a process that can reach none of its shares keeps its whole snapshot', asy
   expect(hawser.snapshot().shares).toEqual(['yard', 'ship']);
 });
 
+test('or until a transaction is served from a share that is not open', async () => {
+  const { gateway, hawser, hasSent } = await start();
+  const BILLS = 3;
+  await gateway.pulse(YARD, SHIP);
+  const finding = hawser.remote('bills');
+  await gateway.fetchedNothing(2, BILLS);
+  const bills = (await finding).map<string>('bills');
+  await gateway.pulse(YARD, SHIP);
+  expect(hasSent({ kind: 'setAside', shares: [YARD, SHIP] })).toBe(false);
+
+  void hawser.tryTransact((tx) => bills.get(tx, 'a'));
+  await vi.advanceTimersByTimeAsync(0);
+  await gateway.fetchedNothing(3, BILLS);
+  await gateway.pulse(YARD, SHIP);
+  await gateway.endFrame(300);
+
+  expect(hawser.snapshot()).toMatchObject({ time: 300, shares: [] });
+  expect(hawser.lastWholeSnapshot().shares).toEqual(['yard', 'ship']);
+});
+
+test('a search of the history asks for no list of shares, which would need the directory', async () => {
+  const { hawser, hasSent } = await start();
+
+  const commits = hawser.history('yard')[Symbol.asyncIterator]();
+  void commits.next().catch(() => undefined);
+  await vi.advanceTimersByTimeAsync(0);
+
+  expect(hasSent({ kind: 'askPresent', request: 2, pattern: 'yard', knownVersion: 2 ** 53 - 1 })).toBe(true);
+});
+
 test('a new session is told at once what is aside', async () => {
   const { gateway, hasSent, loseShip } = await start();
   await loseShip();

@@ -148,6 +148,10 @@ export class Calls {
     }
   }
 
+  get count(): number {
+    return this.#byId.size;
+  }
+
   #refusalAtOnce(deadlineMs: number, id: TransactionId | undefined): Refused | undefined {
     if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
     this.#review();

@@ -11,6 +11,7 @@ import type { Views } from './views.js';
  */
 export class Outages {
   #welcomedAt = new Moment();
+  #areAllOutOfReach = false;
 
   constructor(
     private readonly connection: Connection,
@@ -24,19 +25,29 @@ export class Outages {
     this.#sendAside(this.views.sharesAside.map(({ copy }) => copy.id));
   }
 
+  /** Hears that a group has answered a transaction. If no open share is in reach, that used one which is not open. */
+  onServed(): void {
+    if (this.#areAllOutOfReach) this.views.servesUnopenedShares = true;
+  }
+
   onPulse({ unavailable }: Incoming<'pulse'>): void {
+    this.#areAllOutOfReach =
+      unavailable.length > 0 &&
+      [...this.views.sessionShares().values()].every((share) => this.connection.isUnavailable(share));
+    this.views.servesUnopenedShares &&= this.#areAllOutOfReach;
     // After an outage of the whole cluster the groups come back one by one, and a later one's shares should not leave for that moment.
     if (unavailable.length > 0 && this.#welcomedAt.elapsedMs() >= TUNING.staleViewMs) this.#setAsideLostShares();
     this.openings.askBack(this.views.sharesAside.filter(({ copy }) => !unavailable.includes(copy.id)));
     this.openings.onPulse();
   }
 
-  /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
+  /** A process that can reach none of the shares that it uses has nothing to gain, and keeps its whole snapshot. */
   #setAsideLostShares(): void {
-    const isOutOfReach = (share: number) => this.connection.isUnavailable(share);
-    if (!this.openings.isAsking && [...this.views.sessionShares().values()].every(isOutOfReach)) return;
+    if (this.#areAllOutOfReach && !this.openings.isAsking && !this.views.servesUnopenedShares) return;
     // Like a close, this must not cross the answer to a request for other ranges.
-    const lost = this.views.receivedShares.filter((share) => isOutOfReach(share) && !this.openings.isAskingFor(share));
+    const lost = this.views.receivedShares.filter(
+      (share) => this.connection.isUnavailable(share) && !this.openings.isAskingFor(share),
+    );
     for (const share of lost) this.views.setAside(share);
     this.#sendAside(lost);
   }

@@ -47,6 +47,8 @@ export class Views {
   readonly downloads = new Downloads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
+  /** Whether transactions on shares that are not open need the view to move on, though no open share is in reach. */
+  servesUnopenedShares = false;
   /** Hears that a copy of other ranges has taken the place of an earlier one. */
   onReplaced: (copy: ShareCopy) => void = () => {};
   /** Hears of a frame while the latest snapshot is still without it. */
@@ -207,7 +209,7 @@ export class Views {
 
   /** The last shares are set aside only to make way for an open, which may yet fail. */
   get #wouldLoseAllShares(): boolean {
-    if (this.#unavailable.size === 0 || this.latest.copies.size === 0) return false;
+    if (this.#unavailable.size === 0 || this.latest.copies.size === 0 || this.servesUnopenedShares) return false;
     const shown = [...this.#received.values()].filter(({ id }) => !this.#unavailable.has(id));
     return !this.isOfUse(new Set(shown.map(({ name }) => name)));
   }

@@ -190,6 +190,13 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(50).varint(request).bytes(ticket));
   }
 
+  /** Answers that a share is empty, and has been so all along. */
+  fetchedNothing(request: number, share: number): Promise<void> {
+    const place = new Writer().byte(90).varint(request).varint(share).varint(0).varint(0);
+    const none = new Uint8Array();
+    return this.#say(place.varint(0).varint(1_000).bytes(none).bytes(Uint8Array.of(0xff)).bytes(none).bytes(none));
+  }
+
   located(request: number, share: number): Promise<void> {
     return this.#say(new Writer().byte(31).varint(request).varint(share).varint(1).varint(1));
   }

@@ -203,6 +203,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.Excerpt excerpt) {
             shortcuts.onExcerpt(excerpt);
         } else if (message instanceof ToProcess.Committed committed) {
+            outages.onServed();
             calls.onCommitted(committed);
         } else if (message instanceof ToProcess.TurnGranted granted) {
             calls.onTurnGranted(granted);
@@ -238,6 +239,9 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.NotRetained lost) {
             requests.onReply(lost.request(), lost);
         } else if (message instanceof ToProcess.Fetched fetched) {
+            if (calls.count() > 0) {
+                outages.onServed();
+            }
             requests.onReply(fetched.request(), fetched);
         } else if (message instanceof ToProcess.Hits hits) {
             requests.onReply(hits.request(), hits);

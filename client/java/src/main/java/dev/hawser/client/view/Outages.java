@@ -22,6 +22,7 @@ public final class Outages {
     private final Openings openings;
     private final long graceMicros;
     private long welcomedAtMicros;
+    private boolean areAllOutOfReach;
 
     /**
      * Makes the policy for one connection.
@@ -41,8 +42,17 @@ public final class Outages {
         welcomedAtMicros = loop.nowMicros();
     }
 
+    /** Hears that a group has answered a transaction. If no open share is in reach, that used one which is not open. */
+    public void onServed() {
+        if (areAllOutOfReach) {
+            views.servesUnopenedShares = true;
+        }
+    }
+
     public void onPulse(ToProcess.Pulse pulse) {
         Set<Integer> outOfReach = Set.copyOf(pulse.unavailable());
+        areAllOutOfReach = !outOfReach.isEmpty() && views.shares().stream().allMatch(this::isOutOfReach);
+        views.servesUnopenedShares &= areAllOutOfReach;
         if (!outOfReach.isEmpty() && loop.nowMicros() - welcomedAtMicros >= graceMicros) {
             setAsideLostShares();
         }
@@ -56,13 +66,13 @@ public final class Outages {
         openings.onPulse();
     }
 
-    /** A process that can reach none of its shares has nothing to gain, and keeps its whole snapshot. */
+    /** A process that can reach none of the shares that it uses has nothing to gain, and keeps its whole snapshot. */
     private void setAsideLostShares() {
         // Like a close, this must not cross the answer to a request for other ranges.
         List<LiveShare> lost = views.shares().stream()
                 .filter(share -> share.standing == Standing.CURRENT && !share.askedBack && isOutOfReach(share))
                 .toList();
-        if (!lost.isEmpty() && (openings.isAsking() || !views.shares().stream().allMatch(this::isOutOfReach))) {
+        if (!lost.isEmpty() && (openings.isAsking() || views.servesUnopenedShares || !areAllOutOfReach)) {
             LOG.info("{} leave the view until their group can be reached again.", namesOf(lost));
             views.setAside(lost);
         }

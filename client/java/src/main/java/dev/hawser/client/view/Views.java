@@ -79,6 +79,10 @@ public final class Views {
     private boolean trailHasDoubts;
     private boolean layoutStale;
     private boolean heldBack;
+
+    /** Whether transactions on shares that are not open need the view to move on, though no open share is in reach. */
+    boolean servesUnopenedShares;
+
     private BooleanSupplier hasAllOfAnOpen = () -> false;
 
     /** Written under this object's lock, since any thread may take a share out of it. */
@@ -269,6 +273,7 @@ public final class Views {
     /** The last shares go aside for the sake of an open. Until that can return, the view has nothing to gain by leaving them out. */
     private boolean wouldLoseAll() {
         return !unavailable.isEmpty()
+                && !servesUnopenedShares
                 && !latest.shares().isEmpty()
                 && byId.values().stream().noneMatch(share -> share.handedOut && !share.unavailable)
                 && !hasAllOfAnOpen.getAsBoolean();

@@ -24,7 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One group has no majority, and a process has one of its shares open beside a healthy one. */
 class LostGroupTest {
@@ -132,21 +133,26 @@ class LostGroupTest {
         story.recoverAndJudge(client);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-lost-group-stops-work-on-unopened-shares.md",
-            withExceptions = AssertionError.class)
-    void orUntilItUsesAHealthyOneThatIsNotOpen() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void orUntilItUsesAHealthyOneThatIsNotOpen(boolean reads) {
         client.close(HEALTHY);
         var lifts = story.await(client.findRemote(HEALTHY)).counter("lifts");
-        lose(LOST);
+        Runnable bringBack = lose(LOST);
         story.passMillis(12_000);
+        SimulatedClient rival = story.connect(HEALTHY);
+        story.await(rival.hawser()
+                .runAsync(tx -> rival.share(HEALTHY).counter("lifts").add(tx, 1)));
 
-        var outcome = client.hawser().runAsync(tx -> lifts.set(tx, lifts.get(tx) + 1));
+        var outcome = client.hawser().runAsync(tx -> lifts.set(tx, reads ? lifts.get(tx) + 1 : 2));
         story.passMillis(1_000);
 
         assertThat(outcome)
                 .isCompletedWithValueMatching(ended -> ended instanceof Outcome.Committed<?> commit && commit.inView());
+        assertThat(client.hawser().lastWholeSnapshot().shares()).containsExactly(LOST);
+        bringBack.run();
+        awaitWhole();
+        story.append(client, lists.subList(1, 2));
     }
 
     @Test
