@@ -20,13 +20,19 @@ const FEW_KEYS = 16;
 const DOUBT_KEYS: KeyRange = { from: '\xff\0', to: '\xff\x01' };
 
 /** Says that some keys cannot be read, because a commit that writes them has long been undecided. */
-interface Doubt {
+export interface Doubt {
   /** Where it is stored. Each attempt of a transaction has its own key. */
   readonly key: Key;
   readonly id: TransactionId;
   readonly spans: readonly Span[];
   /** The shares in other groups that the commit writes, and may reach before this one. */
   readonly otherShares: readonly number[];
+}
+
+/** The list of a wide commit has only a 0, and then the lowest and the highest of the shares. */
+export function mayAlsoWrite({ otherShares }: Doubt, share: number): boolean {
+  const [first, lowest = 0, highest = 0] = otherShares;
+  return first === 0 ? lowest <= share && share <= highest : otherShares.includes(share);
 }
 
 /** One share, as a snapshot or a transaction sees it. */

@@ -8,7 +8,7 @@ import { readId, type TransactionId } from '../wire/id.js';
 import type { ResumePoint } from '../wire/resume-point.js';
 import type { Incoming } from '../wire/to-process.js';
 import { Downloads } from './downloads.js';
-import { ShareCopy } from './share-copy.js';
+import { type Doubt, mayAlsoWrite, ShareCopy } from './share-copy.js';
 import { Snapshot } from './snapshot.js';
 import { ShareIdentity } from './share-identity.js';
 
@@ -245,13 +245,14 @@ export class Views {
     if (this.#arrivals.size === 0) return false;
     const shown = new Map([...this.#received].filter(([share]) => isShown(share)));
     // A catch-up names no commits, so a share that one writes must count as having it, unless it has the doubt too.
-    const lacksDoubt = (share: number, id: TransactionId) => shown.get(share)?.doubts.every((doubt) => doubt.id !== id);
+    const mayBeInAnother = (doubt: Doubt) =>
+      [...shown].some(([share, copy]) => mayAlsoWrite(doubt, share) && copy.doubts.every(({ id }) => id !== doubt.id));
     return [...shown.values()]
       .flatMap((copy) => copy.doubts)
       .some(
-        ({ id, otherShares }) =>
-          [...(this.#arrivals.get(id) ?? [])].some((share) => shown.has(share)) ||
-          (this.#perhapsArrived.has(id) && otherShares.some((share) => lacksDoubt(share, id))),
+        (doubt) =>
+          [...(this.#arrivals.get(doubt.id) ?? [])].some((share) => shown.has(share)) ||
+          (this.#perhapsArrived.has(doubt.id) && mayBeInAnother(doubt)),
       );
   }
 

@@ -4,10 +4,10 @@ import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.values.Json;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the commits of a feed as JSON, given how to show an object and a key. */
@@ -24,22 +24,29 @@ public record CommitJson(Function<byte[], String> show, Function<RecordedChange,
 
     /** Returns one line, with its line feed. */
     public String lineOf(FeedCommit commit) {
+        return commit.changes().stream()
+                .map(this::toJson)
+                .collect(Collectors.joining(",", startOf(commit), endOf(commit.deletedShares())));
+    }
+
+    /** Returns what comes before the first change. */
+    static String startOf(FeedCommit commit) {
         return "{\"position\":\"" + commit.position() + "\",\"id\":\"" + commit.id() + "\",\"time\":" + commit.time()
                 + ",\"timeOfDay\":\"" + commit.timeOfDay() + "\",\"identity\":" + Json.quote(commit.identity())
                 + ",\"label\":" + Json.quote(commit.label())
-                + ",\"changes\":" + toArray(commit.changes().stream().map(this::toJson))
-                + ",\"deletedShares\":"
-                + toArray(commit.deletedShares().stream().map(Json::quote)) + "}\n";
+                + ",\"changes\":[";
     }
 
-    private String toJson(FeedChange change) {
+    static String endOf(List<String> deletedShares) {
+        return deletedShares.stream()
+                .map(Json::quote)
+                .collect(Collectors.joining(",", "],\"deletedShares\":[", "]}\n"));
+    }
+
+    String toJson(FeedChange change) {
         return "{\"share\":" + Json.quote(change.share()) + ",\"collection\":" + Json.quote(change.collection())
                 + ",\"kind\":\"" + change.kind().name().toLowerCase(Locale.ROOT) + "\",\"key\":"
                 + showKey.apply((RecordedChange) change)
                 + ",\"before\":" + before(change) + ",\"after\":" + after(change) + "}";
-    }
-
-    private static String toArray(Stream<String> elements) {
-        return elements.collect(Collectors.joining(",", "[", "]"));
     }
 }

@@ -119,6 +119,11 @@ public final class FeedReader implements Feed {
         return new FeedBatch(Collections.unmodifiableList(commits), position(), delivered.covers(presentAtOpening));
     }
 
+    @Nullable
+    RecordedCommit unfinished() {
+        return unfinished;
+    }
+
     private void finish(RecordedCommit commit, List<FeedCommit> commits) {
         commits.add(commit);
         delivered = commit.end();

@@ -47,6 +47,22 @@ final class RecordedCommit implements FeedCommit {
         parts.add(new Part(record, names));
     }
 
+    long bytes() {
+        return parts.stream().mapToLong(part -> part.record.bytes().length()).sum();
+    }
+
+    /** Gives its records away, each as a commit of its own. They are cut alike whenever they are read. */
+    List<RecordedCommit> takeRecords() {
+        List<RecordedCommit> records = new ArrayList<>();
+        for (Part part : parts) {
+            var single = new RecordedCommit(positions, part.record);
+            single.parts.add(part);
+            records.add(single);
+        }
+        parts.clear();
+        return records;
+    }
+
     RecordedCommit showingOnly(Predicate<RecordedChange> wanted) {
         isShown = wanted;
         return this;

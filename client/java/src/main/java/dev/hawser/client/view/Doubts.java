@@ -49,9 +49,9 @@ final class Doubts {
      * doubt too. If it lacks both, its group will soon park the attempt or deny it.
      */
     private static boolean mayBeInAnother(Doubt doubt, Map<Integer, LiveShare> shares) {
-        return doubt.otherShares().stream()
-                .map(shares::get)
-                .anyMatch(other -> other != null && !other.hasInDoubt(doubt.id()));
+        return shares.entrySet().stream()
+                .anyMatch(other ->
+                        doubt.mayAlsoWrite(other.getKey()) && !other.getValue().hasInDoubt(doubt.id()));
     }
 
     /** Takes stock, and tells whether a commit has settled that watchers can no longer be given whole. */

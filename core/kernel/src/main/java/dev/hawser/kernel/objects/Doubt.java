@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -15,7 +16,8 @@ import java.util.List;
  * <p>A doubt is an ordinary object under a reserved key, so copies, frames and checkpoints carry it with no code of
  * their own. The entry that settles the commit deletes it, together with making the commit's changes, if any.
  *
- * @param otherShares the shares in other groups that the commit writes, and may reach before this one
+ * @param otherShares the shares in other groups that the commit writes, and may reach before this one. Ask
+ *     {@link #mayAlsoWrite}, as a wide commit has only their {@link #bounds}
  */
 public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
     /** Where a share keeps its doubts. */
@@ -23,6 +25,21 @@ public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
 
     private static final String FIELD = "doubt";
     private static final String COMMITTED_FIELD = "committed";
+
+    /** No share has this number. */
+    private static final int BOUNDS_FOLLOW = 0;
+
+    /** Returns a short form of the shares, which stands for all from the lowest to the highest. */
+    public static List<Integer> bounds(List<Integer> shares) {
+        return List.of(BOUNDS_FOLLOW, Collections.min(shares), Collections.max(shares));
+    }
+
+    public boolean mayAlsoWrite(int share) {
+        if (otherShares.size() == 3 && otherShares.get(0) == BOUNDS_FOLLOW) {
+            return otherShares.get(1) <= share && share <= otherShares.get(2);
+        }
+        return otherShares.contains(share);
+    }
 
     /** Attempts of one id can be in doubt side by side, so each has its own key. */
     public static Key keyOf(TxId id, int attempt) {

@@ -37,6 +37,8 @@ record Answer(int status, ObjectNode body) {
         String message = String.valueOf(failure.getMessage());
         if (failure instanceof NotRetainedException lost) {
             return new Answer(410, object().put("error", message).put("oldestPosition", lost.oldestPosition()));
+        } else if (failure instanceof HttpRoom.FullException) {
+            return error(429, message);
         } else if (failure instanceof AccessDeniedException) {
             return error(403, message);
         } else if (failure instanceof NoSuchShareException || failure instanceof ShareDeletedException) {

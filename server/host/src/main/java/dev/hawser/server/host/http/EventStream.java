@@ -1,12 +1,12 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.FeedBatch;
-import dev.hawser.FeedCommit;
+import dev.hawser.UnavailableException;
 import dev.hawser.client.feed.CommitJson;
+import dev.hawser.client.feed.FeedEvents;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.json.TypedJson;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -17,22 +17,26 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Sends a feed as server-sent events. It asks for a page only when the last has been written, so a slow reader costs one page. */
 final class EventStream {
     private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int PAGE_BYTES = 128 << 10;
+    private static final int PAUSE_WHEN_FULL_MILLIS = 500;
     private static final CommitJson COMMITS = new CommitJson(
             object -> Reads.VALUES.ofObject(object).toString(),
             change -> TypedJson.ofKey(change.decodedKey()).toString());
 
-    private final Channel channel;
+    private final Caller caller;
+    private final FeedEvents events;
     private final FeedReader feed;
     private long lastEventNanos = System.nanoTime();
 
-    EventStream(Channel channel, FeedReader feed) {
-        this.channel = channel;
+    EventStream(Caller caller, FeedReader feed) {
+        this.caller = caller;
+        events = new FeedEvents(feed, COMMITS);
         this.feed = feed;
     }
 
@@ -42,47 +46,62 @@ final class EventStream {
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        channel.writeAndFlush(head);
+        caller.channel().writeAndFlush(head);
         sendPage();
     }
 
     private void sendPage() {
-        feed.askForPage(PAGE_BYTES)
-                .thenApplyAsync(reply -> eventsOf(feed.take(reply)), HttpApi.WORKERS)
-                .whenComplete((events, failure) -> {
-                    if (failure != null) {
-                        send("event: error\ndata: " + Answer.ofFailure(failure).body() + "\n\n");
-                        channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-                                .addListener(ChannelFutureListener.CLOSE);
-                        return;
-                    }
-                    send(events).addListener(written -> {
-                        if (written.isSuccess()) {
-                            sendPage();
-                        }
-                    });
-                });
+        var unused = feed.askForPage(PAGE_BYTES).thenCompose(this::textOf).whenComplete((text, failure) -> {
+            if (failure != null) {
+                end(failure);
+                return;
+            }
+            caller.claim().tryHold(events.heldBytes());
+            send(text).addListener(written -> {
+                if (written.isSuccess()) {
+                    sendPage();
+                } else {
+                    end(new UnavailableException("The connection has failed."));
+                }
+            });
+        });
+    }
+
+    /** A page for which there is no room is read again later. */
+    private CompletableFuture<String> textOf(ToProcess reply) {
+        int pageBytes =
+                reply instanceof ToProcess.FeedPage page ? page.page().records().length() : 0;
+        if (caller.claim().tryHold(events.heldBytes() + pageBytes)) {
+            return CompletableFuture.supplyAsync(() -> orSignOfLife(events.take(reply)), caller.claim());
+        } else if (events.isWithinEvent()) {
+            throw new HttpRoom.FullException();
+        }
+        events.rewind();
+        caller.claim().hold(0);
+        return new CompletableFuture<String>().completeOnTimeout("", PAUSE_WHEN_FULL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** An event without data moves a quiet consumer's position on, and keeps proxies from ending the connection. */
-    private String eventsOf(FeedBatch batch) {
-        if (batch.commits().isEmpty() && System.nanoTime() - lastEventNanos < QUIET_NANOS) {
+    private String orSignOfLife(String text) {
+        if (text.isEmpty() && (events.isWithinEvent() || System.nanoTime() - lastEventNanos < QUIET_NANOS)) {
             return "";
         }
         lastEventNanos = System.nanoTime();
-        var events = new StringBuilder();
-        for (FeedCommit commit : batch.commits()) {
-            events.append("id: ")
-                    .append(commit.position())
-                    .append("\ndata: ")
-                    .append(COMMITS.lineOf(commit))
-                    .append('\n');
+        return text.isEmpty() ? "id: " + feed.position() + "\n\n" : text;
+    }
+
+    /** An event that has begun is broken off, as readers would take it for whole if anything followed. */
+    private void end(Throwable failure) {
+        caller.claim().hold(0);
+        if (events.isWithinEvent() || !caller.channel().isActive()) {
+            caller.channel().close();
+            return;
         }
-        return events.isEmpty() ? "id: " + batch.position() + "\n\n" : events.toString();
+        send("event: error\ndata: " + Answer.ofFailure(failure).body() + "\n\n");
+        caller.send(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
     }
 
     private ChannelFuture send(String text) {
-        return channel.writeAndFlush(
-                new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
+        return caller.send(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
     }
 }

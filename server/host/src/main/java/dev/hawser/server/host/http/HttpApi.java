@@ -38,10 +38,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one connection, one at a time. JSON is read and written by workers, and not by the lane. */
@@ -49,15 +51,20 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     public static final String PREFIX = "/v1/";
     public static final int MAX_BODY_BYTES = 4 << 20;
 
-    static final Executor WORKERS = ClientExecutors.forWork();
+    private static final Executor WORKERS = ClientExecutors.forWork();
 
     private static final Duration DEADLINE = Duration.ofSeconds(10);
     private static final int IDLE_SECONDS = 120;
     private static final int MAX_PARAMETERS = 100;
 
+    /** Until its answer, a commit is held as its body, as its writes, and as the message that has those. */
+    private static final int COPIES_OF_A_BODY = 3;
+
     private final NettyLoop lane;
     private final Function<Link, Link.Listener> acceptor;
     private final IntConsumer onRequest;
+    private final HttpRoom.Claim claim;
+    private final LongConsumer unread;
     private @Nullable HawserClient client;
     private String token = "";
 
@@ -66,8 +73,16 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
      *
      * @param acceptor starts a session, on the lane's loop
      * @param onRequest is told the size of each whole request's body
+     * @param unread is told how many bytes wait for the caller to read them
      */
-    public HttpApi(NettyLoop lane, Function<Link, Link.Listener> acceptor, IntConsumer onRequest) {
+    public HttpApi(
+            NettyLoop lane,
+            Function<Link, Link.Listener> acceptor,
+            IntConsumer onRequest,
+            HttpRoom room,
+            LongConsumer unread) {
+        claim = room.newClaim();
+        this.unread = unread;
         this.lane = lane;
         this.acceptor = acceptor;
         this.onRequest = onRequest;
@@ -100,7 +115,8 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
             WORKERS.execute(() -> respond(channel, description(), false));
             return;
         }
-        byte[] body = request.method().equals(HttpMethod.POST) ? ByteBufUtil.getBytes(request.content()) : null;
+        boolean fits = claim.tryHold((long) COPIES_OF_A_BODY * request.content().readableBytes());
+        byte[] body = fits && request.method().equals(HttpMethod.POST) ? ByteBufUtil.getBytes(request.content()) : null;
         String lastEventId = request.headers().get("Last-Event-ID");
         HawserClient hawser = clientFor(
                 channel,
@@ -109,24 +125,24 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .copy()
                 .orTimeout(DEADLINE.toSeconds(), TimeUnit.SECONDS)
                 .thenComposeAsync(
-                        connected -> new Routes(hawser, channel)
-                                .answer(
-                                        route,
-                                        body == null ? Arguments.ofQuery(address) : Arguments.of(Arguments.parse(body)),
-                                        lastEventId),
-                        WORKERS)
-                .whenCompleteAsync(
-                        (answer, failure) -> {
-                            boolean isAdmitted = hawser.connected().isDone()
-                                    && !hawser.connected().isCompletedExceptionally();
-                            respond(
-                                    channel,
-                                    failure == null
-                                            ? answer
-                                            : isAdmitted ? Answer.ofFailure(failure) : refusal(failure),
-                                    isAdmitted);
-                        },
-                        WORKERS);
+                        connected -> !fits
+                                ? CompletableFuture.<Answer>failedFuture(new HttpRoom.FullException())
+                                : new Routes(hawser, new Caller(channel, claim, unread))
+                                        .answer(
+                                                route,
+                                                body == null
+                                                        ? Arguments.ofQuery(address)
+                                                        : Arguments.of(Arguments.parse(body)),
+                                                lastEventId),
+                        claim)
+                .whenComplete((answer, failure) -> {
+                    boolean isAdmitted =
+                            hawser.connected().isDone() && !hawser.connected().isCompletedExceptionally();
+                    respond(
+                            channel,
+                            failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure),
+                            isAdmitted);
+                });
     }
 
     private static Answer refusal(Throwable failure) {
@@ -168,10 +184,13 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     /** Only a caller whose token has been accepted may keep its connection. */
-    private static void respond(Channel channel, Answer answer, boolean mayStay) {
+    private void respond(Channel channel, Answer answer, boolean mayStay) {
         FullHttpResponse response = responseOf(answer);
         HttpUtil.setKeepAlive(response, mayStay);
-        channel.writeAndFlush(response).addListener(written -> channel.config().setAutoRead(mayStay));
+        claim.hold(0);
+        new Caller(channel, claim, unread)
+                .send(response)
+                .addListener(written -> channel.config().setAutoRead(mayStay));
     }
 
     /** Returns a refusal in the form that all of this interface's have. */
@@ -221,6 +240,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        claim.close();
         closeClient();
     }
 

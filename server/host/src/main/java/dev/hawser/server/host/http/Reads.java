@@ -3,6 +3,7 @@ package dev.hawser.server.host.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
@@ -36,7 +37,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that read entries. Each answer is of one moment, which has every commit that was confirmed before the request. */
-record Reads(HawserClient hawser) {
+record Reads(HawserClient hawser, HttpRoom.Claim claim) {
+    /** What a name or a match takes in the heap, beyond its own bytes. */
+    static final int BYTES_PER_ITEM = 128;
+
     static final TypedJson VALUES = new TypedJson(Reference::generation);
 
     private static final int MAX_LIST_BYTES = 8 << 20;
@@ -46,7 +50,7 @@ record Reads(HawserClient hawser) {
         query.only("share", "collection", "kind", "key", "keyJson");
         String share = query.text("share");
         Key key = keyOf(query, query.typed("key"));
-        return fetch(share, Selection.of(key)).thenApply(fetched -> {
+        return fetch(share, Selection.of(key), 0).thenApply(fetched -> {
             requireKeyType(share, fetched.extract());
             byte[] object = pagesOf(share, List.of(fetched)).get(key);
             return object == null
@@ -108,17 +112,19 @@ record Reads(HawserClient hawser) {
         if (range == null) {
             return CompletableFuture.completedFuture(page(List.of(), null));
         }
+
         var selection = new Selection(range, scan.limit, scan.backwards);
-        return fetch(scan.share, selection).thenCompose(fetched -> {
+        return fetch(scan.share, selection, 0).thenCompose(fetched -> {
             if (scan.isTyped) {
                 requireKeyType(scan.share, fetched.extract());
             }
             Pages pages = pagesOf(scan.share, List.of(fetched));
-            List<ObjectNode> entries = new ArrayList<>();
+            List<JsonNode> entries = new ArrayList<>();
             for (KeyRange part : scan.keys.toList()) {
-                InOrder.scan(pages, part, (key, object) -> entries.add(toJson(scan.share, key, object)));
+                InOrder.scan(pages, part, (key, object) -> entries.add(asText(toJson(scan.share, key, object))));
             }
             if (scan.backwards) {
+
                 Collections.reverse(entries);
             }
             KeyRange rest = scan.narrow(selection.after(fetched.extract().range()));
@@ -142,14 +148,23 @@ record Reads(HawserClient hawser) {
                 .thenApply(found -> Objects.requireNonNull(Fields.find(shares.withGenerations(holder), "")))
                 .thenCompose(sought -> hawser.findEncodedAsync(index, Values.copy(sought)))
                 .thenApply(matches -> {
-                    ObjectNode body = Answer.object();
-                    ArrayNode entries = body.putArray("entries");
-                    matches.forEach(match -> {
-                        Hit hit = ((StoredMatch) match).hit();
-                        entries.add(toJson(hit.share(), hit.key(), Values.copy(hit.object())));
-                    });
-                    return Answer.ok(body);
-                });
+                    List<Hit> hits = matches.stream()
+                            .map(match -> ((StoredMatch) match).hit())
+                            .toList();
+                    claim.hold(hits.stream()
+                            .mapToLong(hit -> hit.key().length() + hit.object().length() + BYTES_PER_ITEM)
+                            .sum());
+                    return hits;
+                })
+                .thenApplyAsync(
+                        hits -> {
+                            ObjectNode body = Answer.object();
+                            ArrayNode entries = body.putArray("entries");
+                            hits.forEach(hit ->
+                                    entries.add(asText(toJson(hit.share(), hit.key(), Values.copy(hit.object())))));
+                            return Answer.ok(body);
+                        },
+                        claim);
     }
 
     private static void requireKeyType(String share, Extract extract) {
@@ -204,7 +219,7 @@ record Reads(HawserClient hawser) {
                 .mapToInt(page -> page.extract().objects().length())
                 .sum();
         TypedJson.require(bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
-        return fetch(share, Selection.of(rest)).thenCompose(page -> {
+        return fetch(share, Selection.of(rest), bytes).thenCompose(page -> {
             pages.add(page);
             ToProcess.Fetched first = pages.get(0);
             return page.generation() == first.generation()
@@ -214,11 +229,14 @@ record Reads(HawserClient hawser) {
         });
     }
 
-    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection) {
+    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection, long earlierBytes) {
         return hawser.feeds()
                 .fetcher()
                 .fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection)
-                .thenApplyAsync(fetched -> fetched, HttpApi.WORKERS);
+                .thenCompose(fetched -> {
+                    claim.hold(earlierBytes + fetched.extract().objects().length());
+                    return CompletableFuture.supplyAsync(() -> fetched, claim);
+                });
     }
 
     private static Pages pagesOf(String share, List<ToProcess.Fetched> pages) {
@@ -227,17 +245,22 @@ record Reads(HawserClient hawser) {
         return copy.copy().pages();
     }
 
-    private static List<ObjectNode> entriesIn(String share, Pages pages) {
-        List<ObjectNode> entries = new ArrayList<>();
-        InOrder.visit(pages, KeyRange.ORDINARY, (key, object) -> entries.add(toJson(share, key, object)));
+    private static List<JsonNode> entriesIn(String share, Pages pages) {
+        List<JsonNode> entries = new ArrayList<>();
+        InOrder.visit(pages, KeyRange.ORDINARY, (key, object) -> entries.add(asText(toJson(share, key, object))));
         return entries;
+    }
+
+    /** A tree takes ten times the room of its text, so an answer with many entries keeps only that. */
+    private static JsonNode asText(ObjectNode entry) {
+        return entry.rawValueNode(new RawValue(entry.toString()));
     }
 
     private static ObjectNode toJson(String share, Key key, byte[] object) {
         return JsonEntry.toJson(share, key, object, VALUES).put("version", ObjectVersions.of(object));
     }
 
-    private static Answer page(List<ObjectNode> entries, @Nullable Key next) {
+    private static Answer page(List<JsonNode> entries, @Nullable Key next) {
         ObjectNode body = Answer.object();
         body.putArray("entries").addAll(entries);
         return Answer.ok(body.put("next", next == null ? null : HexFormat.of().formatHex(next.bytes())));

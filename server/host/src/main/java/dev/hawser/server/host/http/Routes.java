@@ -7,20 +7,19 @@ import dev.hawser.Share;
 import dev.hawser.TransactionId;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.FeedReader;
-import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each request to the code that answers it. {@code openapi.json} describes the same routes. */
-record Routes(HawserClient hawser, Channel channel) {
+record Routes(HawserClient hawser, Caller caller) {
     CompletableFuture<Answer> answer(String route, Arguments arguments, @Nullable String lastEventId) {
         return switch (route) {
             case "GET /v1/shares" -> list(arguments.only("prefix").text("prefix", ""));
             case "POST /v1/shares" -> create(arguments.only("share").text("share"));
-            case "GET /v1/entry" -> new Reads(hawser).entry(arguments);
-            case "GET /v1/entries" -> new Reads(hawser).entries(arguments);
-            case "GET /v1/find" -> new Reads(hawser).find(arguments);
+            case "GET /v1/entry" -> new Reads(hawser, caller.claim()).entry(arguments);
+            case "GET /v1/entries" -> new Reads(hawser, caller.claim()).entries(arguments);
+            case "GET /v1/find" -> new Reads(hawser, caller.claim()).find(arguments);
             case "GET /v1/id" ->
                 CompletableFuture.completedFuture(Answer.ok(
                         Answer.object().put("id", hawser.newTransactionId().toString())));
@@ -37,11 +36,21 @@ record Routes(HawserClient hawser, Channel channel) {
     }
 
     private CompletableFuture<Answer> list(String prefix) {
-        return hawser.listAsync(prefix).thenApply(names -> {
-            ObjectNode body = Answer.object();
-            names.forEach(body.putArray("shares")::add);
-            return Answer.ok(body);
-        });
+        return hawser.listAsync(prefix)
+                .thenApply(names -> {
+                    caller.claim()
+                            .hold(names.stream()
+                                    .mapToLong(name -> name.length() + Reads.BYTES_PER_ITEM)
+                                    .sum());
+                    return names;
+                })
+                .thenApplyAsync(
+                        names -> {
+                            ObjectNode body = Answer.object();
+                            names.forEach(body.putArray("shares")::add);
+                            return Answer.ok(body);
+                        },
+                        caller.claim());
     }
 
     /** Looks first, as creating a share that exists would download it. */
@@ -65,7 +74,7 @@ record Routes(HawserClient hawser, Channel channel) {
             if (after != null) {
                 feed.seek(after);
             }
-            new EventStream(channel, feed).start();
+            new EventStream(caller, feed).start();
             return new CompletableFuture<>();
         });
     }

@@ -1,11 +1,13 @@
 package dev.hawser.server.host.port;
 
 import dev.hawser.net.NettyLink;
+import dev.hawser.server.host.http.HttpRoom;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
@@ -18,11 +20,18 @@ final class PortQuota {
 
     private final int maxClients;
     private final HeldBytes<Channel> partialMessages;
-    private final HeldBytes<UnsentBytes> unsentBytes = new HeldBytes<>(() -> MAX_UNSENT_BYTES, UnsentBytes::giveWay);
+    private final HeldBytes<Unread> unsentBytes = new HeldBytes<>(() -> MAX_UNSENT_BYTES, Unread::giveWay);
+    private final HttpRoom httpRoom = new HttpRoom();
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> silentClients = new LinkedHashSet<>();
     private final AtomicIntegerArray loadByLane;
+
+    /** What a client has been sent, and has not read. */
+    interface Unread {
+        /** Ends the connection. Any thread may call it. */
+        void giveWay();
+    }
 
     PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals) {
         long mostBytes = Math.max(
@@ -92,7 +101,23 @@ final class PortQuota {
         return clients.get();
     }
 
-    HeldBytes<UnsentBytes> unsentBytes() {
+    HttpRoom httpRoom() {
+        return httpRoom;
+    }
+
+    /** Returns what counts the answer that an HTTP caller has not read yet. No answer is too large by itself. */
+    LongConsumer unreadBy(Channel channel) {
+        Unread answer = channel::close;
+        return bytes -> {
+            if (bytes > UnsentBytes.UNCOUNTED_BYTES) {
+                unsentBytes.grow(answer, httpRoom, Math.min(bytes, MAX_UNSENT_BYTES / 2));
+            } else {
+                unsentBytes.end(answer);
+            }
+        };
+    }
+
+    HeldBytes<Unread> unsentBytes() {
         return unsentBytes;
     }
 

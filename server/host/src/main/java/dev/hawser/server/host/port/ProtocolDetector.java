@@ -65,7 +65,9 @@ final class ProtocolDetector {
             var api = new HttpApi(
                     services.lanes().loops().get(lane),
                     link -> services.lanes().acceptor().accept(lane, link),
-                    watchdog::onMessage);
+                    watchdog::onMessage,
+                    quota.httpRoom(),
+                    quota.unreadBy(channel));
             var webSocket = new WebSocketMessages(watchdog, () -> startSession(Framing.NONE));
             new HttpEntrance(watchdog, services.anyOrigin(), api, webSocket).addTo(pipeline);
         } else {

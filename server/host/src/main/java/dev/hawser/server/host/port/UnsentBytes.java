@@ -6,24 +6,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Counts what one client's socket has not taken against the port's room for that. A link that gets on goes to the back of the line. */
-final class UnsentBytes {
+final class UnsentBytes implements PortQuota.Unread {
     private static final Logger LOG = LoggerFactory.getLogger(UnsentBytes.class);
-    private static final int UNCOUNTED_BYTES = 4 << 10;
+    static final int UNCOUNTED_BYTES = 4 << 10;
     private static final String REASON = "the gateway has no more room for what its clients have not read";
 
     private final NettyLoop loop;
     private final NettyLink link;
-    private final HeldBytes<UnsentBytes> account;
+    private final HeldBytes<PortQuota.Unread> account;
     private long countedBytes;
     private volatile boolean givingWay;
 
-    private UnsentBytes(NettyLoop loop, NettyLink link, HeldBytes<UnsentBytes> account) {
+    private UnsentBytes(NettyLoop loop, NettyLink link, HeldBytes<PortQuota.Unread> account) {
         this.loop = loop;
         this.link = link;
         this.account = account;
     }
 
-    static void count(NettyLoop loop, NettyLink link, HeldBytes<UnsentBytes> account) {
+    static void count(NettyLoop loop, NettyLink link, HeldBytes<PortQuota.Unread> account) {
         link.reportUnsentBytesTo(new UnsentBytes(loop, link, account)::note);
     }
 
@@ -38,8 +38,8 @@ final class UnsentBytes {
         countedBytes = dueBytes;
     }
 
-    /** Ends the link. Any thread may call it. */
-    void giveWay() {
+    @Override
+    public void giveWay() {
         givingWay = true;
         loop.execute(() -> {
             LOG.warn(

@@ -20,7 +20,7 @@ class UnsentBytesTest {
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final NettyLoop loop = new NettyLoop("lane", failures::add);
-    private final HeldBytes<UnsentBytes> account = new HeldBytes<>(() -> ROOM, UnsentBytes::giveWay);
+    private final HeldBytes<PortQuota.Unread> account = new HeldBytes<>(() -> ROOM, PortQuota.Unread::giveWay);
 
     @AfterEach
     void nothingHasFailed() {

@@ -156,11 +156,19 @@ final class VoteExchange {
             ask(prepared, exchange);
         }
         if (!prepared.isParked() && !exchange.parking && isOverdue(prepared, exchange, lostGroups, now)) {
-            exchange.parking = true;
-            batcher.log(new Command.Park(prepared.id()), Haste.NEXT, Batcher.Callback.NONE);
+            park(prepared, exchange);
         }
         if (prepared.isParked() || exchange.parking) {
             missingGroups(prepared, exchange).forEach(lostGroups::add);
+        }
+    }
+
+    /** While some server is too old to park a wide attempt, that holds its shares still until it is decided. */
+    private void park(Prepared prepared, Exchange exchange) {
+        boolean isWide = prepared.isWide();
+        if (!isWide || context.roster().clusterVersion() >= Command.Park.WIDE_SINCE) {
+            exchange.parking = true;
+            batcher.log(new Command.Park(prepared.id(), isWide), Haste.NEXT, Batcher.Callback.NONE);
         }
     }
 

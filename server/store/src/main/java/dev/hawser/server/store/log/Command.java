@@ -184,11 +184,21 @@ public sealed interface Command {
         }
     }
 
-    /** Publishes the doubts of a prepared attempt, so that the group can close past it. */
-    record Park(AttemptId attempt) implements Command {
+    /**
+     * Publishes the doubts of a prepared attempt, so that the group can close past it.
+     *
+     * @param isWide whether they give only the bounds of the shares that it writes elsewhere
+     */
+    record Park(AttemptId attempt, boolean isWide) implements Command {
+        public static final int WIDE_SINCE = 9;
+
+        public Park(AttemptId attempt) {
+            this(attempt, false);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.write(out.writeByte(5));
+            attempt.write(out.writeByte(isWide ? 180 : 5));
         }
     }
 
@@ -419,6 +429,7 @@ public sealed interface Command {
             case 3 -> new Commit(AttemptId.read(in), in.readVarint());
             case 4 -> new Abort(AttemptId.read(in));
             case 5 -> new Park(AttemptId.read(in));
+            case 180 -> new Park(AttemptId.read(in), true);
             case 6 -> new Fence(TxId.read(in));
             case 7 -> new Forget(in.readVarint(), in.readVarint(), in.readVarint());
             case 8 ->

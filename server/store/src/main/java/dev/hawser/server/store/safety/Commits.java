@@ -69,7 +69,7 @@ final class Commits {
         } else if (command instanceof Command.Abort abort) {
             abortPrepared(abort.attempt());
         } else if (command instanceof Command.Park park) {
-            park(park.attempt());
+            park(park.attempt(), park.isWide());
         } else if (command instanceof Command.Reach reach) {
             view.last = Math.max(view.last, reach.time());
         } else if (command instanceof Command.EnforceIndexes enforce) {
@@ -138,7 +138,7 @@ final class Commits {
         view.recordDenial(id, Denial.Reason.ABANDONED);
     }
 
-    private void park(AttemptId id) {
+    private void park(AttemptId id, boolean isWide) {
         Prepared prepared = view.undecided.get(id);
         if (prepared == null || prepared.isParked()) {
             return;
@@ -147,9 +147,7 @@ final class Commits {
         long time = prepared.earliestTime();
         view.last = Math.max(view.last, time);
         Attempt attempt = prepared.attempt();
-        // An empty part only mentions a share that the attempt writes in another group.
-        List<Integer> otherShares =
-                attempt.parts().stream().filter(Part::isEmpty).map(Part::share).toList();
+        List<Integer> otherShares = isWide ? Doubt.bounds(prepared.sharesElsewhere()) : prepared.sharesElsewhere();
         publish(attempt, time, (part, entry) -> {
             var doubt = new Doubt(id.id(), spansWritten(part, time), otherShares);
             entry.apply(new Change.Put(Doubt.keyOf(id.id(), id.number()), doubt.toObject()));

@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.Vote;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** An attempt on several groups that this one has voted yes on. It never expires: only a decision ends it. */
 public final class Prepared {
     private static final int FEW_CLAIMS = 24;
+    private static final int MOST_LISTED_PER_PART = 64;
 
     private final AttemptId id;
     private final List<Integer> groups;
@@ -113,6 +115,20 @@ public final class Prepared {
 
     public Attempt attempt() {
         return attempt;
+    }
+
+    /** An empty part only mentions a share that the attempt writes in another group. */
+    List<Integer> sharesElsewhere() {
+        return attempt.parts().stream().filter(Part::isEmpty).map(Part::share).toList();
+    }
+
+    /** Tells whether its doubts would be far larger than itself, if each listed all the shares that it writes elsewhere. */
+    public boolean isWide() {
+        long written = attempt.parts().stream()
+                .filter(part -> !part.writes().isEmpty())
+                .count();
+        return written * sharesElsewhere().size()
+                > (long) MOST_LISTED_PER_PART * attempt.parts().size();
     }
 
     Stakes stakes() {

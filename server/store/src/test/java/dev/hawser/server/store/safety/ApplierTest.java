@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
@@ -30,6 +31,8 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +150,29 @@ class ApplierTest {
         group.apply(new Command.Commit(AttemptId.of(move), proposal));
         assertThat(group.state().share(SHARE).objects().firstIn(Doubt.KEYS)).isNull();
         assertThat(group.state().voteOn(AttemptId.of(move))).isEqualTo(new Vote.Committed(proposal));
+    }
+
+    @Test
+    void theDoubtsOfAWideAttemptGrowOnlyAsItDoesAndLeaveOutNoShare() {
+        List<Part> parts = IntStream.range(SHARE, SHARE + 2_000)
+                .mapToObj(share -> (share - SHARE) % 2 == 0
+                        ? new Part(share, List.of(), List.of(), List.of(put(A)))
+                        : Part.mentionOf(share))
+                .toList();
+        var wide = new Attempt(new TxId(0, 1, 1), 1, 1, group.state().closed().lowest(), 0, parts);
+        assertThat(group.prepare(wide)).isInstanceOf(Vote.Yes.class);
+
+        group.apply(new Command.Park(
+                AttemptId.of(wide),
+                Objects.requireNonNull(group.state().undecided().get(AttemptId.of(wide)))
+                        .isWide()));
+
+        byte[] doubt = Objects.requireNonNull(group.state().share(SHARE).objectAt(Doubt.keyOf(wide.id(), 1)));
+        assertThat(doubt).hasSizeLessThan(100);
+        assertThat(parts)
+                .filteredOn(Part::isEmpty)
+                .allMatch(part -> Doubt.fromObject(doubt).mayAlsoWrite(part.share()));
+        assertThat(Doubt.fromObject(doubt).mayAlsoWrite(SHARE + 2_000)).isFalse();
     }
 
     @Test
