@@ -130,6 +130,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [revoking](revoking.md) | How are tokens and keys withdrawn? |
 | [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |
 | [where-the-history-is-whole](where-the-history-is-whole.md) | Who says which history the stores have between them? |
+| [bulk-copies](bulk-copies.md) | Which objects must an import or a restore write together, and which leave out? |
 | [history-through-recoveries](history-through-recoveries.md) | What becomes of the history in a recovery or a rollback? |
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |

@@ -144,6 +144,29 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void aReferenceOutOfTheRestoredSharesIsDeadJustIfItWasDead() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+            stow(hawser, "yard/1", "call/1");
+            stow(hawser, "yard/2", "call/2");
+            following(cluster, () -> hawser.delete("call/1"));
+        }
+        try (var other = TestCluster.start(1)) {
+            other.connect().create("call/1");
+            for (String pattern : List.of("yard/*", "call/*")) {
+                hawser("restore", "-c", other.addresses(), folder, "--shares", pattern)
+                        .succeeded();
+            }
+
+            assertThat(hawser("export", "-c", other.addresses(), "yard/*")
+                            .succeeded()
+                            .lines())
+                    .map(line -> line.contains("deleted"))
+                    .containsExactly(true, false);
+        }
+    }
+
+    @Test
     void indexesAreRestoredEvenOverDuplicatesThatAreOlder() throws Exception {
         record Box(String number) {}
         try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(1))) {

@@ -31,6 +31,11 @@ public final class Copies {
     /** Fills the spool with the shares of the pattern. The patience is for deletions that have begun. */
     public static RollingCopy fill(Spool spool, Hawser hawser, String pattern, Duration patience) {
         var copy = new RollingCopy(((HawserClient) hawser).feeds(), pattern, spool, ForkJoinPool.commonPool());
+        finish(copy, patience);
+        return copy;
+    }
+
+    public static void finish(RollingCopy copy, Duration patience) {
         Duration left = patience;
         while (!copy.isDone()) {
             Optional<ListedShare> dying = Futures.await(copy.step());
@@ -43,7 +48,6 @@ public final class Copies {
                 left = left.minus(REST);
             }
         }
-        return copy;
     }
 
     /** Writes a backup of all shares to a new file. */

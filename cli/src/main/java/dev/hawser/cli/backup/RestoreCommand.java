@@ -142,7 +142,7 @@ public final class RestoreCommand extends PrintingCommand {
             NavigableMap<Integer, String> targets =
                     ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
             try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
-                long objects = ShareRestorer.restore(path, targets, hawser);
+                long objects = ShareRestorer.restore(path, targets, hawser, out()::println);
                 out().printf(
                                 "Restored %,d objects in %,d shares, as of %s.%n",
                                 objects, targets.size(), manifest.takenAt());

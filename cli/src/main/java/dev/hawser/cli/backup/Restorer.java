@@ -4,8 +4,10 @@ import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +48,11 @@ public final class Restorer {
     private final long backup;
     private final String order;
 
-    private Restorer(Hawser hawser, long backup, String order) {
+    /** What is left out of each share. */
+    private final List<LeasedKeys> leased;
+
+    private Restorer(Hawser hawser, long backup, String order, List<LeasedKeys> leased) {
+        this.leased = leased;
         this.backup = backup;
         this.order = order;
         this.hawser = hawser;
@@ -54,11 +61,13 @@ public final class Restorer {
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
     public static Manifest restore(Path path, Supplier<Hawser> connect) throws IOException {
         Manifest manifest = BackupFile.verify(path);
-        long[] sizes = sizesOfShares(path, manifest);
+        List<LeasedKeys> leased =
+                manifest.shares().stream().map(share -> new LeasedKeys()).toList();
+        long[] sizes = survey(path, manifest, leased);
         String order = Json.write(Order.forBackup(manifest.id(), startTimeFor(manifest)));
         try (Hawser hawser = connect.get()) {
             hawser.admin("begin-restore", order);
-            var restorer = new Restorer(hawser, manifest.id(), order);
+            var restorer = new Restorer(hawser, manifest.id(), order, leased);
             restorer.revoke(manifest.revocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.give(new RestoreStep(manifest.id(), manifest.indexes().size(), "finish-restore", order));
@@ -71,12 +80,14 @@ public final class Restorer {
         return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
-    private static long[] sizesOfShares(Path path, Manifest manifest) throws IOException {
+    /** Finds the leases of each share, and returns the shares' sizes. */
+    private static long[] survey(Path path, Manifest manifest, List<LeasedKeys> leased) throws IOException {
         long[] sizes = new long[manifest.shares().size()];
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 for (Change.Put put : block.objects()) {
                     sizes[block.share()] += ShareObjects.heldBytes(put.key().length(), put.object().length);
+                    leased.get(block.share()).take(put.key(), put.object());
                 }
             }
         }
@@ -136,7 +147,13 @@ public final class Restorer {
             to = BulkWriter.endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-                writes.submit(putting(hidden.get(block.share()), block));
+                Set<Key> ended = leased.get(block.share()).keys();
+                List<Change.Put> lasting = block.objects().stream()
+                        .filter(put -> !ended.contains(put.key()))
+                        .toList();
+                if (!lasting.isEmpty()) {
+                    writes.submit(putting(hidden.get(block.share()), new Block(block.share(), lasting)));
+                }
             }
             writes.awaitAll();
             shares.forEach(Share::close);

@@ -1,28 +1,26 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
-import dev.hawser.cli.common.Futures;
+import dev.hawser.cli.transfer.Generations;
 import dev.hawser.cli.transfer.ShareLoader;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Effects;
-import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.json.TypedJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Restores some shares of a backup into a cluster that is in use. It overwrites nothing, and can be interrupted and run again. */
 final class ShareRestorer {
@@ -60,30 +58,39 @@ final class ShareRestorer {
         return targets;
     }
 
-    /** Takes the new names by the shares' positions in the manifest, and returns the number of objects. */
-    static long restore(Path path, NavigableMap<Integer, String> targets, Hawser hawser) throws IOException {
+    /** Takes the new names by the shares' positions in the manifest, tells what it leaves out, and returns the number of objects. */
+    static long restore(Path path, NavigableMap<Integer, String> targets, Hawser hawser, Consumer<String> tell)
+            throws IOException {
         try (var scratch = new ScratchFile(ScratchFile.defaultFolder());
                 BackupFile file = BackupFile.open(path)) {
             Manifest manifest = file.manifest();
             Spool spool = scratch.newSpool();
-            long history = Futures.await(((HawserClient) hawser)
-                            .feeds()
-                            .present(targets.firstEntry().getValue(), 0))
-                    .history();
-            long objects = fill(spool, file, targets, manifest.history() == history);
-            var loader = new ShareLoader(hawser, "restore", spool, ShareLoader.OnConflict.REFUSE_OTHER_KEYS);
-            Map<String, Long> generations = loader.createShares();
-            Map<ShareIdentity, String> successors = new HashMap<>();
-            targets.forEach((share, name) -> successors.put(
-                    new ShareIdentity(
-                            manifest.shares().get(share), manifest.generations().get(share)),
-                    name));
-            loader.load(reference -> {
-                String successor = successors.get(new ShareIdentity(reference.share(), reference.generation()));
-                return successor == null
-                        ? reference
-                        : new Reference(successor, Objects.requireNonNull(generations.get(successor)), reference.key());
-            });
+            long objects = fill(spool, file, targets);
+            var generations = new Generations(hawser, targets.values());
+            Map<ShareIdentity, Integer> positions = new HashMap<>();
+            for (int share = 0; share < manifest.shares().size(); share++) {
+                positions.put(
+                        new ShareIdentity(
+                                manifest.shares().get(share),
+                                manifest.generations().get(share)),
+                        share);
+            }
+            // Only the cluster that has given out a generation is sure not to give it out again.
+            boolean isSameCluster = manifest.history() == ((HawserClient) hawser).cluster();
+            UnaryOperator<Reference> redirect = reference -> {
+                Integer share = positions.get(new ShareIdentity(reference.share(), reference.generation()));
+                if (share == null) {
+                    return isSameCluster
+                            ? reference
+                            : new Reference(reference.share(), TypedJson.DELETED_GENERATION, reference.key());
+                }
+                String name = targets.get(share);
+                return name == null ? reference : new Reference(name, generations.of(name), reference.key());
+            };
+            new ShareLoader(hawser, "restore", spool, ShareLoader.OnConflict.REFUSE_OTHER_KEYS)
+                    .load(generations, redirect)
+                    .sentences()
+                    .forEach(tell);
             return objects;
         } catch (ShareLoader.ConflictException conflict) {
             throw new IllegalStateException(
@@ -93,20 +100,15 @@ final class ShareRestorer {
         }
     }
 
-    private static long fill(Spool spool, BackupFile file, Map<Integer, String> targets, boolean isSameCluster)
-            throws IOException {
+    private static long fill(Spool spool, BackupFile file, Map<Integer, String> targets) throws IOException {
         Map<Integer, Consumer<Change>> shares = new HashMap<>();
         targets.forEach((share, name) -> shares.put(share, spool.addCopy(new ListedShare(share, name, 0))));
         long objects = 0;
         for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
             Consumer<Change> share = shares.get(block.share());
-            for (int i = 0; share != null && i < block.objects().size(); i++, objects++) {
-                Change.Put put = block.objects().get(i);
-                CollectionKey collection = isSameCluster ? null : CollectionKey.owning(put.key());
-                share.accept(
-                        collection != null && collection.kind() == CollectionKind.QUEUE
-                                ? new Change.Put(Effects.earlyAppendKey(collection.prefix(), objects), put.object())
-                                : put);
+            if (share != null) {
+                block.objects().forEach(share);
+                objects += block.objects().size();
             }
         }
         return objects;

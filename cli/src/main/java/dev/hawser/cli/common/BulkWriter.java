@@ -16,8 +16,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs many large transactions, as many at once as the cluster takes. Each must be safe to repeat. */
 public final class BulkWriter {
@@ -38,7 +40,10 @@ public final class BulkWriter {
         }
     }
 
-    private record Call(Consumer<RawTransaction> body, CompletableFuture<Outcome<Boolean>> outcome) {}
+    private record Work(
+            TransactionOptions options, Consumer<RawTransaction> body, Consumer<DuplicateException> onDuplicate) {}
+
+    private record Call(Work work, CompletableFuture<Outcome<Boolean>> outcome) {}
 
     private final Hawser hawser;
     private final String job;
@@ -64,8 +69,29 @@ public final class BulkWriter {
     }
 
     public void submit(Consumer<RawTransaction> body) {
+        submit(body, BulkWriter::stop);
+    }
+
+    /** If a unique index refuses the transaction, the handler is told, on this thread. */
+    public void submit(Consumer<RawTransaction> body, Consumer<DuplicateException> onDuplicate) {
+        submit(new Work(TransactionOptions.labelled(job).untilDurable(), body, onDuplicate));
+    }
+
+    /** Waits until the transaction has committed and later ones see it, and returns the result of the run that has committed. */
+    public <T> T call(Function<RawTransaction, T> body) {
+        var result = new AtomicReference<T>();
+        submit(new Work(TransactionOptions.labelled(job), tx -> result.set(body.apply(tx)), BulkWriter::stop));
+        awaitAll();
+        return Objects.requireNonNull(result.get());
+    }
+
+    private static void stop(DuplicateException duplicate) {
+        throw duplicate;
+    }
+
+    private void submit(Work work) {
         awaitInFlight(mostInFlight - 1);
-        inFlight.add(start(body));
+        inFlight.add(start(work));
         submitted++;
         runDueActions();
     }
@@ -87,12 +113,11 @@ public final class BulkWriter {
         runDueActions();
     }
 
-    private Call start(Consumer<RawTransaction> body) {
-        return new Call(
-                body, hawser.transactAsync(TransactionOptions.labelled(job).untilDurable(), tx -> {
-                    body.accept((RawTransaction) tx);
-                    return true;
-                }));
+    private Call start(Work work) {
+        return new Call(work, hawser.transactAsync(work.options, tx -> {
+            work.body.accept((RawTransaction) tx);
+            return true;
+        }));
     }
 
     private void awaitInFlight(int most) {
@@ -118,7 +143,7 @@ public final class BulkWriter {
             }
         }
         LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
-        turnedAway.forEach(call -> requireCommitted(start(call.body)));
+        turnedAway.forEach(call -> requireCommitted(start(call.work)));
     }
 
     private static boolean metOverload(Call call) {
@@ -148,11 +173,10 @@ public final class BulkWriter {
                             .formatted(job));
         }
         if (outcome instanceof Outcome.Aborted<Boolean> aborted && aborted.reason() == AbortReason.DUPLICATE) {
-            throw new DuplicateException(
+            call.work.onDuplicate.accept(new DuplicateException(
                     "A unique index has stopped the %s, as another entry would get the same value as %s. Mend that, and run it again."
-                            .formatted(job, Objects.toString(aborted.conflict(), "an earlier one")));
-        }
-        if (!(outcome instanceof Outcome.Committed)) {
+                            .formatted(job, Objects.toString(aborted.conflict(), "an earlier one"))));
+        } else if (!(outcome instanceof Outcome.Committed)) {
             throw new IllegalStateException("The " + job + " was interrupted: " + outcome + ". Run it again to go on.");
         }
     }

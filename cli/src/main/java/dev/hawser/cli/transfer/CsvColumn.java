@@ -9,10 +9,18 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +28,22 @@ import org.jspecify.annotations.Nullable;
 /** One column of a table. Unless it is told its type, it takes the one that all its cells have. */
 final class CsvColumn {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-    private static final Pattern WITH_POINT = numbers("\\.", ",");
-    private static final Pattern WITH_COMMA = numbers(",", ".");
     private static final Pattern INSTANT =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:\\d\\d:\\d\\d(\\.\\d+)?(Z|[+-]\\d\\d(:?\\d\\d)?)");
 
-    /** Such digits name something, and would not survive as a number. */
-    private static final Pattern CODE = Pattern.compile("0\\d+|\\+\\d{7,}|\\d{16,}|\\d+[eE]\\d+");
+    private static final String OCTET = "(25[0-5]|2[0-4]\\d|1?\\d?\\d)";
+
+    /** Such digits name something: those with a leading zero, telephone numbers, long or hexadecimal ids, and addresses. */
+    private static final Pattern CODE = Pattern.compile(
+            "[-+\\u2212]?0\\d.*|\\+(\\d ?){7,}|\\d{16,}|\\d+[eE]\\d+|" + OCTET + "(\\." + OCTET + "){3}");
+
+    private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+    private static final Pattern SHORT_YEARS = Pattern.compile("(.*?)(?<!u)uu(?!u)(.*?)(?:@(\\d{4}))?");
+    private static final int MOST_NUMBER_CHARS = 1_000;
+    private static final int FIRST_WHOLE_YEAR = 100;
+
+    /** A float keeps so many digits of any number in its range. */
+    private static final int FLOAT_DIGITS = 15;
 
     enum Type {
         TEXT,
@@ -47,26 +64,35 @@ final class CsvColumn {
     final int index;
     private @Nullable Type type;
     private DateTimeFormatter dates = DateTimeFormatter.ISO_LOCAL_DATE;
-    private boolean hasDecimalComma;
+    private boolean isInferred;
+    private DecimalMark mark = DecimalMark.POINT;
     private long filled;
-    private long numbers;
-    private long booleans;
-    private long instants;
+    private final Map<Type, Long> cellsByType = new EnumMap<>(Type.class);
+    private final Map<Type, Cell> firstByType = new EnumMap<>(Type.class);
     private boolean hasCodes;
-    private @Nullable Cell firstOther;
-    private @Nullable Cell onlyWithPoint;
-    private @Nullable Cell onlyWithComma;
+
+    /** The first cells that are numbers with only one of the marks. */
+    private final Map<DecimalMark, Cell> proofs = new EnumMap<>(DecimalMark.class);
+
     private @Nullable Cell ambiguous;
+
+    /** The first cell such as 1.10, whose last zero a number would lose. */
+    private @Nullable Cell padded;
+
+    private int decimals;
+    private boolean hasUnevenDecimals;
 
     CsvColumn(String name, int index) {
         this.name = name;
         this.index = index;
     }
 
-    private static Pattern numbers(String decimalMark, String groupMark) {
-        return Pattern.compile(
-                "[-+\\u2212]?(?=.?\\d)(\\d*|[1-9]\\d{0,2}([%s' \\u00a0\\u202f\\u2019]\\d{3})+)(%s\\d+)?([eE][-+]?\\d{1,3})?"
-                        .formatted(groupMark, decimalMark));
+    /** Tells whether a cell is a number, a boolean or an instant, as a column's name hardly is. A year may be either. */
+    static boolean isValue(String cell) {
+        var column = new CsvColumn("", 0);
+        return !cell.isBlank()
+                && !YEAR.matcher(cell.strip()).matches()
+                && column.observe(new Cell(0, cell.strip())) != Type.TEXT;
     }
 
     /** Takes a type's name, or "date:" and a pattern. */
@@ -79,12 +105,25 @@ final class CsvColumn {
                         "'%s' is no type. There are %s, and date:PATTERN, as in date:d/M/yyyy."
                                 .formatted(text, Arrays.toString(Type.values()).toLowerCase(Locale.ROOT))));
         if (parts.length > 1) {
-            dates = new DateTimeFormatterBuilder()
-                    .parseCaseInsensitive()
-                    .appendPattern(parts[1].replace('y', 'u'))
-                    .toFormatter(Locale.ENGLISH)
-                    .withResolverStyle(ResolverStyle.STRICT);
+            dates = datesOf(parts[1]);
         }
+    }
+
+    private static DateTimeFormatter datesOf(String pattern) {
+        var builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+        Matcher years = SHORT_YEARS.matcher(pattern.replace('y', 'u'));
+        if (!years.matches()) {
+            builder.appendPattern(pattern.replace('y', 'u'));
+        } else if (years.group(3) == null) {
+            throw new IllegalArgumentException(
+                    "A year of two digits has no century. Add the earliest year that it can be, as in date:%s@1950."
+                            .formatted(pattern));
+        } else {
+            builder.appendPattern(years.group(1))
+                    .appendValueReduced(ChronoField.YEAR, 2, 2, Integer.parseInt(years.group(3)))
+                    .appendPattern(years.group(2));
+        }
+        return builder.toFormatter(Locale.ENGLISH).withResolverStyle(ResolverStyle.STRICT);
     }
 
     boolean isNumeric() {
@@ -97,18 +136,22 @@ final class CsvColumn {
 
     void observe(CsvTable.Row row) {
         String text = row.cells().get(index).strip();
-        if (text.isEmpty()) {
-            return;
+        if (!text.isEmpty()) {
+            var cell = new Cell(row.line(), text);
+            Type found = observe(cell);
+            filled++;
+            cellsByType.merge(found, 1L, Long::sum);
+            firstByType.putIfAbsent(found, cell);
         }
-        filled++;
-        boolean isWord = Character.isLetter(text.charAt(0));
-        if (isPlainInteger(text) || (!isWord && observeNumber(new Cell(row.line(), text)))) {
-            numbers++;
-            return;
+    }
+
+    private Type observe(Cell cell) {
+        if (Character.isLetter(cell.text.charAt(0))) {
+            return cell.text.equalsIgnoreCase("true") || cell.text.equalsIgnoreCase("false") ? Type.BOOLEAN : Type.TEXT;
+        } else if (isPlainInteger(cell.text) || observeNumber(cell)) {
+            return Type.NUMBER;
         }
-        booleans += text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false") ? 1 : 0;
-        instants += !isWord && INSTANT.matcher(text).matches() ? 1 : 0;
-        firstOther = firstOther == null ? new Cell(row.line(), text) : firstOther;
+        return INSTANT.matcher(cell.text).matches() ? Type.INSTANT : Type.TEXT;
     }
 
     /** Spares most numbers the patterns. */
@@ -122,49 +165,104 @@ final class CsvColumn {
     }
 
     private boolean observeNumber(Cell cell) {
-        boolean withPoint = WITH_POINT.matcher(cell.text).matches();
-        boolean withComma = WITH_COMMA.matcher(cell.text).matches();
-        if (withPoint && withComma) {
-            hasCodes |= CODE.matcher(cell.text).matches();
-            ambiguous = ambiguous == null && (cell.text.contains(".") || cell.text.contains(",")) ? cell : ambiguous;
-        } else if (withPoint) {
-            onlyWithPoint = onlyWithPoint == null ? cell : onlyWithPoint;
-        } else if (withComma) {
-            onlyWithComma = onlyWithComma == null ? cell : onlyWithComma;
+        if (cell.text.length() > MOST_NUMBER_CHARS) {
+            return false;
         }
-        return withPoint || withComma;
+        BigDecimal withPoint = DecimalMark.POINT.read(cell.text);
+        BigDecimal withComma = DecimalMark.COMMA.read(cell.text);
+        BigDecimal number = withPoint != null ? withPoint : withComma;
+        if (number == null) {
+            return false;
+        }
+        hasCodes |= CODE.matcher(cell.text).matches() || !keepsItsDigits(number);
+        if (withPoint == null || withComma == null) {
+            proofs.putIfAbsent(withPoint != null ? DecimalMark.POINT : DecimalMark.COMMA, cell);
+            observeDecimals(cell, number);
+        } else if (ambiguous == null && withPoint.compareTo(withComma) != 0) {
+            ambiguous = cell;
+        }
+        return true;
     }
 
-    /** Settles the type and the decimal mark, once it has seen all rows. It refuses to guess. */
-    void decide(TextFile file, @Nullable Character decimalMark, boolean isSeparatedByCommas) {
-        if (type == null) {
-            if (!hasCodes && firstOther != null && 2 * numbers > filled) {
-                throw file.badLine(
-                        firstOther.line,
-                        "'%.60s' is no number, unlike most of the column '%s'. Correct or empty the cell, or give --type '%2$s=text'"
-                                .formatted(firstOther.text, name));
-            }
-            type = filled == 0 || hasCodes
-                    ? Type.TEXT
-                    : numbers == filled
-                            ? Type.NUMBER
-                            : booleans == filled ? Type.BOOLEAN : instants == filled ? Type.INSTANT : Type.TEXT;
+    private static boolean keepsItsDigits(BigDecimal number) {
+        if (number.scale() == 0 || Math.max(number.precision(), Math.abs(number.scale())) <= FLOAT_DIGITS) {
+            return true;
         }
-        hasDecimalComma = decimalMark != null
-                ? decimalMark == ','
-                : onlyWithComma != null && (onlyWithPoint == null || onlyWithComma.line < onlyWithPoint.line);
-        // Where the decimal mark is a comma, spreadsheets separate cells with something else.
-        if (isNumeric()
-                && decimalMark == null
-                && onlyWithPoint == null
-                && onlyWithComma == null
-                && ambiguous != null
-                && !(isSeparatedByCommas && ambiguous.text.contains("."))) {
+        double stored = number.doubleValue();
+        return Double.isFinite(stored)
+                && new BigDecimal(stored)
+                                .subtract(number)
+                                .abs()
+                                .compareTo(number.stripTrailingZeros().ulp())
+                        < 0;
+    }
+
+    private void observeDecimals(Cell cell, BigDecimal number) {
+        if (number.scale() > 0 && cell.text.indexOf('e') < 0 && cell.text.indexOf('E') < 0) {
+            hasUnevenDecimals |= decimals != 0 && decimals != number.scale();
+            decimals = number.scale();
+            padded = padded == null && decimals > 1 && cell.text.endsWith("0") ? cell : padded;
+        }
+    }
+
+    /** Settles the types and the decimal marks, once the columns have seen all rows. It refuses to guess. */
+    static void decide(
+            List<CsvColumn> columns, TextFile file, @Nullable DecimalMark given, boolean isSeparatedByCommas) {
+        columns.stream().filter(column -> column.type == null).forEach(column -> column.inferType(file));
+        List<CsvColumn> numeric = columns.stream().filter(CsvColumn::isNumeric).toList();
+        Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
+        numeric.forEach(column -> column.proofs.forEach(inTable::putIfAbsent));
+        // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
+        boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
+        for (CsvColumn column : numeric) {
+            column.mark = given != null ? given : column.findMark(file, inTable, hasPoints);
+        }
+    }
+
+    private void inferType(TextFile file) {
+        Type most = cellsByType.entrySet().stream()
+                .filter(cells -> !hasCodes && 2 * cells.getValue() > filled)
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElse(Type.TEXT);
+        firstByType.remove(most);
+        if (most != Type.TEXT && !firstByType.isEmpty()) {
+            Cell other = Collections.min(firstByType.values(), Comparator.comparingLong(Cell::line));
             throw file.badLine(
-                    ambiguous.line,
-                    "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark , or --type '%2$s=text'"
-                            .formatted(ambiguous.text, name));
+                    other.line,
+                    "'%.60s' is no %s, unlike most of the column '%s'. Correct or empty the cell, or give --type '%3$s=text'"
+                            .formatted(other.text, most.name().toLowerCase(Locale.ROOT), name));
+        } else if (most == Type.NUMBER && padded != null && hasUnevenDecimals) {
+            // A spreadsheet pads all numbers of a column alike, or none.
+            throw file.badLine(
+                    padded.line,
+                    "'%.60s' in the column '%s' may be a version, whose last zero counts. Give --type '%2$s=text' or --type '%2$s=number'"
+                            .formatted(padded.text, name));
         }
+        type = most;
+        isInferred = true;
+    }
+
+    private DecimalMark findMark(TextFile file, Map<DecimalMark, Cell> inTable, boolean hasPoints) {
+        if (proofs.isEmpty()) {
+            if (ambiguous != null && !hasPoints) {
+                throw file.badLine(
+                        ambiguous.line,
+                        "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark , or --type '%2$s=text'"
+                                .formatted(ambiguous.text, name));
+            }
+            return DecimalMark.POINT;
+        }
+        Map.Entry<DecimalMark, Cell> first =
+                Collections.min(proofs.entrySet(), Comparator.comparingLong(proof -> proof.getValue().line));
+        Cell other = inTable.get(first.getKey() == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT);
+        if (isInferred && other != null) {
+            throw file.badLine(
+                    first.getValue().line,
+                    "'%.60s' in the column '%s' has another decimal mark than '%.60s' on line %d. Give --type '%2$s=number', or make one of them text"
+                            .formatted(first.getValue().text, name, other.text, other.line));
+        }
+        return first.getKey();
     }
 
     /** Returns null for an empty cell. */
@@ -186,7 +284,7 @@ final class CsvColumn {
                         case INSTANT -> NODES.objectNode().put("$instant", text);
                         case DURATION -> NODES.objectNode().put("$duration", text);
                         case UUID -> NODES.objectNode().put("$uuid", text);
-                        case DATE -> NODES.textNode(LocalDate.parse(text, dates).toString());
+                        case DATE -> NODES.textNode(toDate(text).toString());
                         case JSON -> JsonLines.JSON.readTree(text);
                     };
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException | IOException unreadable) {
@@ -199,20 +297,19 @@ final class CsvColumn {
     }
 
     private BigDecimal toNumber(String text) {
-        if (!(hasDecimalComma ? WITH_COMMA : WITH_POINT).matcher(text).matches()) {
+        BigDecimal number = mark.read(text);
+        if (number == null) {
             throw new NumberFormatException();
         }
-        var plain = new StringBuilder();
-        text.chars().forEach(next -> {
-            if (next == (hasDecimalComma ? ',' : '.')) {
-                plain.append('.');
-            } else if (next == '-' || next == '−') {
-                plain.append('-');
-            } else if (Character.isLetterOrDigit(next)) {
-                plain.append((char) next);
-            }
-        });
-        return new BigDecimal(plain.toString());
+        return number;
+    }
+
+    private LocalDate toDate(String text) {
+        LocalDate date = LocalDate.parse(text, dates);
+        if (date.getYear() < FIRST_WHOLE_YEAR && !text.contains(String.format(Locale.ROOT, "%04d", date.getYear()))) {
+            throw new DateTimeException("The year has no century.");
+        }
+        return date;
     }
 
     private static boolean toBoolean(String text) {

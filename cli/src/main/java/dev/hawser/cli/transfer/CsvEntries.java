@@ -34,15 +34,15 @@ final class CsvEntries implements EntrySource {
     private final Function<CsvTable.Row, String> share;
     private final Function<CsvTable.Row, String> collection;
     private final List<CsvColumn> key;
-    private final boolean refusesTotals;
+
+    /** The columns of the key that the user has given no type, and whose odd cells are therefore refused. */
+    private final List<CsvColumn> untypedKeys;
 
     /** Reads the whole table, to learn the columns' types. */
     CsvEntries(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
-        if (options.decimalMark != null && options.decimalMark != '.' && options.decimalMark != ',') {
-            throw new IllegalArgumentException("--decimal-mark takes a point or a comma.");
-        }
-        table = CsvTable.of(file, options.separator);
+        DecimalMark mark = options.decimalMark == null ? null : DecimalMark.of(options.decimalMark);
+        table = CsvTable.of(file, options.separator, options.headerLine);
         readHeader();
         fields = new ArrayList<>(columns);
         if (options.share == null && find("share").isEmpty()) {
@@ -60,7 +60,7 @@ final class CsvEntries implements EntrySource {
                 ? options.key.stream().map(this::require).toList()
                 : List.of(find("key").orElse(columns.get(0)));
         if (options.key == null && find("key").isEmpty()) {
-            refuseDoubtfulTitles();
+            table.refuseDoubtfulHeader();
         }
         find("key").filter(key::contains).ifPresent(fields::remove);
         Objects.requireNonNullElse(options.types, Map.<String, String>of())
@@ -70,10 +70,10 @@ final class CsvEntries implements EntrySource {
                 .filter(column -> fields.contains(column) || column.hasType())
                 .toList();
         observe(used);
-        refusesTotals = !key.get(0).hasType();
+        untypedKeys = key.stream().filter(column -> !column.hasType()).toList();
         // A key is a name, even if it has only digits.
         key.stream().filter(column -> !column.hasType()).forEach(column -> column.setType("text"));
-        used.forEach(column -> column.decide(file, options.decimalMark, table.isSeparatedByCommas()));
+        CsvColumn.decide(used, file, mark, table.isSeparatedByCommas());
     }
 
     private void observe(List<CsvColumn> used) throws IOException {
@@ -89,16 +89,6 @@ final class CsvEntries implements EntrySource {
             }
         });
         observeRows.run();
-    }
-
-    /** They could be the first rows of a table of one column. An empty row below them tells, and so does a header that has the key's name. */
-    private void refuseDoubtfulTitles() {
-        long header = table.header().line();
-        if (table.titles().stream().anyMatch(title -> title.line() == header - 1)) {
-            throw file.badLine(
-                    header,
-                    "it has more cells than the lines above. If it is the header, name its key with --key. If not, put its text in quotation marks");
-        }
     }
 
     private void readHeader() throws IOException {
@@ -128,7 +118,7 @@ final class CsvEntries implements EntrySource {
         return find(name)
                 .orElseThrow(() -> file.badLine(
                         table.header().line(),
-                        "the header has no column '%s', only %s"
+                        "the header has no column '%s', only %s. If it is on another line, give that with --header"
                                 .formatted(
                                         name,
                                         columns.stream()
@@ -169,7 +159,7 @@ final class CsvEntries implements EntrySource {
     }
 
     private JsonEntry toEntry(CsvTable.Row row) {
-        if (refusesTotals && isTotal(row)) {
+        if (untypedKeys.contains(key.get(0)) && isTotal(row)) {
             throw new IllegalArgumentException("this looks like a row of totals. Remove it, or keep it with --type '"
                     + key.get(0).name + "=text'");
         }
@@ -179,10 +169,15 @@ final class CsvEntries implements EntrySource {
                 .put("collection", collection.apply(row));
         ArrayNode parts = line.arrayNode();
         for (CsvColumn column : key) {
-            requireCell(column, row, "key");
+            String cell = requireCell(column, row, "key");
+            if (untypedKeys.contains(column) && !cell.equals(cell.strip())) {
+                throw new IllegalArgumentException(
+                        "the key '%.60s' has space around it. Remove that, or keep it with --type '%s=text'"
+                                .formatted(cell, column.name));
+            }
             parts.add(column.valueIn(row));
         }
-        ObjectNode record = line.objectNode();
+        ObjectNode record = line.putObject("value").putObject("$record");
         for (CsvColumn column : fields) {
             JsonNode value = column.valueIn(row);
             if (value != null) {
@@ -190,11 +185,11 @@ final class CsvEntries implements EntrySource {
             }
         }
         line.set("key", key.size() == 1 ? parts.get(0) : parts);
-        return JsonEntry.of(line.set("value", record));
+        return JsonEntry.of(line);
     }
 
     private boolean isTotal(CsvTable.Row row) {
-        return TOTAL.matcher(row.cells().get(key.get(0).index)).matches()
+        return TOTAL.matcher(row.cells().get(key.get(0).index).strip()).matches()
                 && fields.stream()
                         .allMatch(column -> column.isNumeric()
                                 || key.contains(column)
@@ -203,11 +198,7 @@ final class CsvEntries implements EntrySource {
 
     /** Says how it reads the table, so that the user can see a wrong choice. */
     String describe() {
-        String skipped = table.titles().stream()
-                .map(title -> "Line %d is left out as a title: %.60s%n"
-                        .formatted(title.line(), title.cells().get(0)))
-                .collect(Collectors.joining());
-        return skipped
+        return table.describeSkipped()
                 + "The header is on line %d. The key is %s, and the fields are %s."
                         .formatted(table.header().line(), join(key), join(fields));
     }

@@ -49,7 +49,15 @@ final class CsvOptions {
     @Option(
             names = "--separator",
             paramLabel = "TEXT",
-            description = "By default a comma, semicolon, tab or bar, as the header has.")
+            description =
+                    "By default what a line 'sep=' or the ending .tsv says, or else a comma, semicolon, tab or bar.")
     @Nullable
     String separator;
+
+    @Option(
+            names = "--header",
+            paramLabel = "LINE",
+            description = "The header's line, if the file leaves a doubt. The lines above it are left out.")
+    @Nullable
+    Long headerLine;
 }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -7,8 +8,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -20,70 +28,194 @@ final class CsvTable {
     private static final String SEPARATORS = ",;\t|";
     private static final int SAMPLED_ROWS = 30;
 
+    /** An empty row after so few may end a block of titles. */
+    private static final int MOST_WIDE_TITLES = 3;
+
+    private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)(\"?)sep=([^\"])\\1\\2*");
+
     /** A row that is not empty, with the line on which it starts. */
-    record Row(long line, List<String> cells) {
+    record Row(long line, List<String> cells, boolean followsEmptyRow) {
         long filled() {
             return cells.stream().filter(cell -> !cell.isBlank()).count();
+        }
+
+        /** Returns the cells without what may differ between two copies of a header. */
+        List<String> names() {
+            List<String> names = new ArrayList<>(cells);
+            names.replaceAll(CsvTable::nameIn);
+            return names.subList(
+                    0,
+                    IntStream.range(0, names.size())
+                                    .filter(i -> !names.get(i).isEmpty())
+                                    .max()
+                                    .orElse(-1)
+                            + 1);
+        }
+
+        boolean hasValue() {
+            return cells.stream().anyMatch(CsvColumn::isValue);
         }
     }
 
     private final TextFile file;
     private final CSVFormat format;
+    private final boolean isHeaderGiven;
     private final Row header;
-    private final List<Row> titles;
+    private final List<Row> titles = new ArrayList<>();
+    private final List<Row> firstRows;
 
-    /** How many cells of the first rows stand under a name. */
-    private final long fit;
+    /** The lines that repeat the header or a title, as far as they have been read. */
+    private final Set<Long> repeats = new TreeSet<>();
 
-    private CsvTable(TextFile file, CSVFormat format) throws IOException {
+    private CsvTable(TextFile file, CSVFormat format, @Nullable Long headerLine) throws IOException {
         this.file = file;
         this.format = format;
+        isHeaderGiven = headerLine != null;
         List<Row> sample = new ArrayList<>();
-        read(row -> sample.add(row) && sample.size() < SAMPLED_ROWS, false);
+        read(
+                row -> (headerLine != null && row.line < headerLine)
+                        ? titles.add(row)
+                        : (sample.add(row) && sample.size() < SAMPLED_ROWS),
+                false);
         // A title fills only the first cell, and so does a header only if the table has one column.
-        header = sample.stream()
-                .filter(row -> row.filled() > 1 || row.cells.get(0).isBlank())
-                .findFirst()
-                .orElse(sample.isEmpty() ? new Row(1, List.of()) : sample.get(0));
-        titles = sample.stream()
-                .filter(row -> row.line < header.line && !row.cells.get(0).startsWith("sep="))
+        List<Row> candidates = sample.stream()
+                .filter(row -> row.line > 1 || !isSeparatorLine(row))
                 .toList();
-        fit = (header.cells.size() - 1)
-                * sample.stream()
-                        .filter(row -> row.line >= header.line && row.cells.size() == header.cells.size())
-                        .count();
+        header = candidates.stream()
+                .filter(row -> headerLine != null
+                        || row.filled() > 1
+                        || row.cells.get(0).isBlank())
+                .findFirst()
+                .orElse(candidates.isEmpty() ? new Row(1, List.of(), false) : candidates.get(0));
+        sample.stream().filter(row -> row.line < header.line).forEach(titles::add);
+        firstRows = sample.stream().filter(row -> row.line > header.line).toList();
     }
 
-    static CsvTable of(TextFile file, @Nullable String separator) throws IOException {
+    static CsvTable of(TextFile file, @Nullable String separator, @Nullable Long headerLine) throws IOException {
         List<CsvTable> readings = new ArrayList<>();
-        for (String each : separator == null ? List.of(SEPARATORS.split("")) : List.of(separator)) {
+        for (String each : separator == null ? separatorsOf(file) : List.of(separator)) {
             readings.add(new CsvTable(
-                    file, CSVFormat.RFC4180.builder().setDelimiter(each).get()));
+                    file, CSVFormat.RFC4180.builder().setDelimiter(each).get(), headerLine));
         }
-        // Commas within the cells can look like a table too, but one that begins only below the true header.
-        long bestFit = readings.stream().mapToLong(table -> table.fit).max().orElseThrow();
-        CsvTable best = Collections.min(
-                readings,
-                Comparator.<CsvTable, Boolean>comparing(table ->
-                                table.fit < Math.min(bestFit, 2L * (table.header.cells.size() - 1))
-                                        || (table.fit <= 0 && bestFit > 0))
-                        .thenComparingLong(table -> table.header.line)
-                        .thenComparingLong(table -> -table.fit));
+        CsvTable best = choose(readings, file);
+        if (headerLine != null && best.header.line != headerLine) {
+            throw file.badLine(headerLine, "no row begins there, so it cannot be the header");
+        }
         boolean isSpacedOut = best.header.cells.stream().skip(1).anyMatch(name -> name.startsWith(" "));
         return isSpacedOut
                 ? new CsvTable(
                         file,
-                        best.format.builder().setIgnoreSurroundingSpaces(true).get())
+                        best.format.builder().setIgnoreSurroundingSpaces(true).get(),
+                        headerLine)
                 : best;
+    }
+
+    private static List<String> separatorsOf(TextFile file) throws IOException {
+        try (BufferedReader in = file.open()) {
+            Matcher named = SEPARATOR_LINE.matcher(Objects.requireNonNullElse(in.readLine(), ""));
+            return named.matches() ? List.of(named.group(2)) : List.of(SEPARATORS.split(""));
+        }
+    }
+
+    private static boolean isSeparatorLine(Row row) {
+        return row.filled() == 1 && row.cells.get(0).matches("(?i)sep=.?");
+    }
+
+    private static CsvTable choose(List<CsvTable> readings, TextFile file) {
+        // Commas within the cells can look like a table too, but one that begins only below the true header.
+        long bestFit = readings.stream().mapToLong(CsvTable::fit).max().orElseThrow();
+        CsvTable best = Collections.min(
+                readings,
+                Comparator.<CsvTable, Boolean>comparing(table ->
+                                table.fit() < Math.min(bestFit, 2L * (table.header.cells.size() - 1))
+                                        || (table.fit() <= 0 && bestFit > 0))
+                        .thenComparingLong(table -> table.header.line)
+                        .thenComparingLong(table -> -table.fit()));
+        for (CsvTable reading : readings) {
+            if (reading.isNamedByEnding() && reading.fit() > 0) {
+                return reading;
+            }
+        }
+        for (CsvTable other : readings) {
+            boolean fitsAsWell = other.fit() > 0
+                    && other.header.line == best.header.line
+                    && other.fittingRows() >= best.fittingRows();
+            if (!other.equals(best) && best.fit() > 0 && (fitsAsWell || other.isNamedByEnding())) {
+                throw file.badLine(
+                        best.header.line,
+                        "the cells may be separated by %s or by %s. Say which with --separator"
+                                .formatted(best.describeSeparator(), other.describeSeparator()));
+            }
+        }
+        return best;
+    }
+
+    private boolean isNamedByEnding() {
+        return format.getDelimiterString().equals("\t") && file.name().matches("(?is).*\\.tsv");
+    }
+
+    private String describeSeparator() {
+        return format.getDelimiterString().equals("\t") ? "tabs" : "'" + format.getDelimiterString() + "'";
+    }
+
+    /** Returns how many separators of the first rows stand between two names. */
+    private long fit() {
+        return (header.cells.size() - 1) * (1 + fittingRows());
+    }
+
+    private long fittingRows() {
+        return firstRows.stream()
+                .filter(row -> row.cells.size() == header.cells.size())
+                .count();
     }
 
     Row header() {
         return header;
     }
 
-    /** Returns the rows above the header, which are left out. */
-    List<Row> titles() {
-        return titles;
+    /** Throws if the header may be a title or an entry. A caller need not ask about one that has the names which it expects. */
+    void refuseDoubtfulHeader() {
+        if (isHeaderGiven) {
+            return;
+        } else if (!header.followsEmptyRow && titles.stream().anyMatch(title -> !isSeparatorLine(title))) {
+            // The titles could be the first rows of a table of one column.
+            throw file.badLine(
+                    header.line,
+                    "it has more cells than the lines above. If it is the header, give --header %d. If not, put its text in quotation marks"
+                            .formatted(header.line));
+        }
+        boolean isDoubleSpaced = firstRows.size() > 1 && firstRows.stream().allMatch(Row::followsEmptyRow);
+        for (Row row : firstRows.stream()
+                .limit(MOST_WIDE_TITLES)
+                .takeWhile(row -> !row.hasValue())
+                .toList()) {
+            if (row.followsEmptyRow
+                    && !isDoubleSpaced
+                    && row.filled() >= header.filled()
+                    && !row.names().equals(header.names())) {
+                throw file.badLine(
+                        header.line,
+                        "this may be the header, or a title above the header on line %d. Give --header %d or --header %1$d"
+                                .formatted(row.line, header.line));
+            }
+        }
+        if (header.hasValue()) {
+            throw file.badLine(
+                    header.line,
+                    "it has values where a header has names. Add a header, or give its line with --header");
+        }
+    }
+
+    /** Names the lines that are left out, once all rows have been visited. */
+    String describeSkipped() {
+        var text = new StringBuilder();
+        titles.stream()
+                .filter(title -> !isSeparatorLine(title))
+                .forEach(title -> text.append(
+                        "Line %d is left out as a title: %.60s%n".formatted(title.line, title.cells.get(0))));
+        repeats.forEach(
+                line -> text.append("Line %d is left out, as it repeats the header or a title.%n".formatted(line)));
+        return text.toString();
     }
 
     boolean isSeparatedByCommas() {
@@ -92,35 +224,93 @@ final class CsvTable {
 
     /** Visits the rows below the header. Each has a cell for every name, and nothing elsewhere. */
     void forEach(Consumer<Row> action) throws IOException {
-        List<String> names = header.cells;
+        List<String> names = header.names();
+        // A file that was joined to this one may have as many titles above its header.
+        List<Row> perhapsTitles = new ArrayList<>();
+        Consumer<Row> entry = row -> action.accept(requireNamedCells(row));
         read(
                 row -> {
-                    if (row.line > header.line && !row.cells.equals(names)) {
-                        for (int column = 0; column < Math.max(names.size(), row.cells.size()); column++) {
-                            boolean isNamed =
-                                    column < names.size() && !names.get(column).isBlank();
-                            if (column >= row.cells.size()
-                                    ? isNamed
-                                    : !isNamed && !row.cells.get(column).isBlank()) {
-                                throw file.badLine(
-                                        row.line,
-                                        row.cells.size() == names.size()
-                                                ? "column %d has no name in the header, on line %d"
-                                                        .formatted(column + 1, header.line)
-                                                : "it has %d cells, and the header on line %d has %d"
-                                                        .formatted(row.cells.size(), header.line, names.size()));
-                            }
+                    if (row.line <= header.line) {
+                        return true;
+                    } else if (isHeaderAgain(row, names)) {
+                        perhapsTitles.stream()
+                                .filter(above -> !isTitleAgain(above))
+                                .forEach(entry);
+                        perhapsTitles.clear();
+                        repeats.add(row.line);
+                    } else {
+                        perhapsTitles.add(row);
+                        if (perhapsTitles.size() > titles.size()) {
+                            entry.accept(perhapsTitles.remove(0));
                         }
-                        action.accept(row);
                     }
                     return true;
                 },
                 true);
+        perhapsTitles.forEach(entry);
+    }
+
+    private boolean isHeaderAgain(Row row, List<String> names) {
+        String first =
+                row.cells.stream().filter(cell -> !cell.isBlank()).findFirst().orElseThrow();
+        if (!names.contains(nameIn(first))) {
+            return false;
+        } else if (names.size() > 1 ? row.names().equals(names) : row.cells.equals(header.cells)) {
+            return true;
+        }
+        long named = row.names().stream()
+                .filter(name -> !name.isEmpty() && names.contains(name))
+                .distinct()
+                .count();
+        if (!isHeaderGiven && named > 1 && 2 * named > row.filled()) {
+            throw file.badLine(
+                    row.line,
+                    "this looks like the header of another table. Import that by itself, or keep the row with --header "
+                            + header.line);
+        }
+        return false;
+    }
+
+    private boolean isTitleAgain(Row row) {
+        if (titles.stream().anyMatch(title -> title.names().equals(row.names()))) {
+            repeats.add(row.line);
+            return true;
+        } else if (!isHeaderGiven && row.filled() == 1 && header.filled() > 1) {
+            throw file.badLine(
+                    row.line,
+                    "this looks like the title of the header below it. Remove it, or keep the row with --header "
+                            + header.line);
+        }
+        return false;
+    }
+
+    private static String nameIn(String cell) {
+        return cell.strip().toLowerCase(Locale.ROOT);
+    }
+
+    private Row requireNamedCells(Row row) {
+        List<String> names = header.cells;
+        for (int column = 0; column < Math.max(names.size(), row.cells.size()); column++) {
+            boolean isNamed = column < names.size() && !names.get(column).isBlank();
+            if (column >= row.cells.size()
+                    ? isNamed
+                    : !isNamed && !row.cells.get(column).isBlank()) {
+                String fault = row.cells.size() == names.size()
+                        ? "column %d has no name in the header, on line %d".formatted(column + 1, header.line)
+                        : "it has %d cells, and the header on line %d has %d"
+                                .formatted(row.cells.size(), header.line, names.size());
+                throw file.badLine(
+                        row.line,
+                        isHeaderGiven ? fault : fault + ". If that line is a title, give the header's with --header");
+            }
+        }
+        return row;
     }
 
     /** Reads until the visitor returns false. Wrong quotes may only mean that the separator is another. */
     private void read(Predicate<Row> visitor, boolean refusesWrongQuotes) throws IOException {
         long line = 1;
+        boolean wasEmpty = false;
         try (CSVParser parser = format.parse(file.open())) {
             for (CSVRecord record : parser) {
                 boolean isEmpty = true;
@@ -128,9 +318,10 @@ final class CsvTable {
                     file.requireText(line, cell);
                     isEmpty &= cell.isBlank();
                 }
-                if (!isEmpty && !visitor.test(new Row(line, Arrays.asList(record.values())))) {
+                if (!isEmpty && !visitor.test(new Row(line, Arrays.asList(record.values()), wasEmpty))) {
                     return;
                 }
+                wasEmpty = isEmpty;
                 line = parser.getCurrentLineNumber() + 1;
             }
         } catch (UncheckedIOException failure) {

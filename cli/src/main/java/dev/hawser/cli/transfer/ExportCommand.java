@@ -6,6 +6,7 @@ import dev.hawser.cli.backup.Copies;
 import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
@@ -48,12 +49,13 @@ public final class ExportCommand extends PrintingCommand {
         try (Hawser hawser = cluster.builder().deadline(PATIENCE).connect();
                 var scratch = new ScratchFile(ScratchFile.defaultFolder())) {
             Spool spool = scratch.newSpool();
-            Copies.fill(spool, hawser, wanted, PATIENCE);
+            RollingCopy copy = Copies.fill(spool, hawser, wanted, PATIENCE);
+            ReferencedShares referenced = ReferencedShares.settle(hawser, spool, wanted, copy, PATIENCE);
             List<ListedShare> shares = spool.shares();
             if (shares.isEmpty()) {
                 throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
             }
-            var values = new TypedJson(new Generations(hawser, shares)::toShow);
+            var values = new TypedJson(referenced::toShow);
             for (ListedShare share : shares) {
                 Pages objects = spool.read(share);
                 if (objects.size() == 0) {

@@ -1,61 +1,78 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.AccessDeniedException;
 import dev.hawser.Hawser;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.cli.common.Futures;
-import dev.hawser.client.HawserClient;
-import dev.hawser.client.raw.RawSnapshot;
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.kernel.values.Reference;
-import dev.hawser.server.directory.Refusal;
-import dev.hawser.server.directory.Shares;
+import dev.hawser.client.view.CountedShare;
 import dev.hawser.server.json.TypedJson;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/** Finds out which share has a name now, and asks only once for each. Any thread may use it. */
+/** Which shares have the names that a load needs. It asks only the groups of those shares. */
 public final class Generations {
-    private static final long NONE = -1;
-    private static final long FORBIDDEN = -2;
+    private static final int SHARES_AT_ONCE = 256;
 
-    private final HawserClient hawser;
-    private final Map<String, Long> byName = new ConcurrentHashMap<>();
+    private final Hawser hawser;
+    private final List<String> names;
+    private final Map<String, Long> byName = new HashMap<>();
 
-    public Generations(Hawser hawser, List<ListedShare> known) {
-        this.hawser = (HawserClient) hawser;
-        known.forEach(share -> byName.put(share.name(), share.generation()));
+    /** Finds the shares that exist, and changes nothing. */
+    public Generations(Hawser hawser, Collection<String> names) {
+        this.hawser = hawser;
+        this.names = names.stream().distinct().toList();
+        inBatches(
+                this.names,
+                batch -> batch.stream().map(hawser::remoteAsync).toList().forEach(this::noteIfFound));
     }
 
-    /** Says how an export shows a reference. One to a share that the token may not read keeps its generation. */
-    public long toShow(Reference reference) {
-        long current = byName.computeIfAbsent(reference.share(), this::ask);
-        if (current == FORBIDDEN) {
-            return reference.generation();
-        }
-        return current == reference.generation() ? TypedJson.CURRENT_GENERATION : TypedJson.DELETED_GENERATION;
+    /** Returns what a reference to the share must hold. Until a missing share is created, that is a number which no share has. */
+    public long of(String name) {
+        return byName.getOrDefault(name, TypedJson.CURRENT_GENERATION);
     }
 
-    /** Creates the share if it is missing, so that a reference to it holds when another file fills it. */
-    long ofCreated(String name) {
-        long current = ask(name);
-        if (current >= 0) {
-            return current;
-        }
-        try (Share share = hawser.create(name)) {
-            return ((RawSnapshot) hawser.snapshot()).reader(share.name()).base().generation();
+    boolean exists(String name) {
+        return byName.containsKey(name);
+    }
+
+    void createMissing() {
+        inBatches(
+                names.stream().filter(name -> !exists(name)).toList(),
+                batch -> hawser.create(batch).forEach(this::note));
+    }
+
+    /** References that have been written hold the generation that was found first. */
+    void requireSame(Share share) {
+        if (generationOf(share) != of(share.name())) {
+            throw new ShareDeletedException(share.name());
         }
     }
 
-    private long ask(String name) {
+    private void noteIfFound(CompletableFuture<Share> search) {
         try {
-            Shares.checkName(name);
-            List<ListedShare> found =
-                    Futures.await(hawser.feeds().present(name, 0)).shares();
-            return found.isEmpty() ? NONE : found.get(0).generation();
-        } catch (AccessDeniedException | Refusal unknowable) {
-            return FORBIDDEN;
+            note(Futures.await(search));
+        } catch (NoSuchShareException | ShareDeletedException missing) {
+            // It is created once nothing has been refused.
+        }
+    }
+
+    private void note(Share share) {
+        byName.put(share.name(), generationOf(share));
+        share.close();
+    }
+
+    private static long generationOf(Share share) {
+        return ((CountedShare) share).identity().generation();
+    }
+
+    private static void inBatches(List<String> names, Consumer<List<String>> action) {
+        for (int from = 0; from < names.size(); from += SHARES_AT_ONCE) {
+            action.accept(names.subList(from, Math.min(names.size(), from + SHARES_AT_ONCE)));
         }
     }
 }

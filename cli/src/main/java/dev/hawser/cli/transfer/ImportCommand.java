@@ -5,6 +5,7 @@ import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.TypedJson;
 import java.io.BufferedReader;
@@ -15,10 +16,9 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -110,16 +110,16 @@ public final class ImportCommand extends PrintingCommand {
                     overwrites
                             ? ShareLoader.OnConflict.OVERWRITE
                             : keepsExisting ? ShareLoader.OnConflict.KEEP : ShareLoader.OnConflict.REFUSE);
-            Map<String, Long> generations = loader.createShares();
-            var others = new Generations(hawser, List.of());
-            staging.referencedShares().forEach(name -> generations.computeIfAbsent(name, others::ofCreated));
+            var generations = new Generations(
+                    hawser,
+                    Stream.concat(spool.shares().stream().map(ListedShare::name), staging.referencedShares().stream())
+                            .toList());
             UnaryOperator<Reference> complete = reference -> reference.generation() == TypedJson.CURRENT_GENERATION
-                    ? new Reference(
-                            reference.share(),
-                            Objects.requireNonNull(generations.get(reference.share())),
-                            reference.key())
+                    ? new Reference(reference.share(), generations.of(reference.share()), reference.key())
                     : reference;
-            loader.load(staging.referencedShares().isEmpty() ? null : complete);
+            loader.load(generations, staging.referencedShares().isEmpty() ? null : complete)
+                    .sentences()
+                    .forEach(out()::println);
             out().printf(
                             "Imported %,d objects into %,d shares.%n",
                             entries, spool.shares().size());

@@ -28,12 +28,12 @@ record TextFile(Path path, String name, @Nullable Charset charset) {
                 ? Charset.forName(in.getBOMCharsetName())
                 : Objects.requireNonNullElse(charset, StandardCharsets.UTF_8);
         return new BufferedReader(
-                new InputStreamReader(
+                new JoinedText(new InputStreamReader(
                         in,
                         used.newDecoder()
                                 .onMalformedInput(CodingErrorAction.REPLACE)
                                 .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                                .replaceWith("\0")),
+                                .replaceWith("\0"))),
                 1 << 16);
     }
 

@@ -59,7 +59,7 @@ class FatesTest {
                 ShareEntry: generation
                 GroupState: uniqueIndexes
                 """),
-        /** Leases are among the objects. */
+        /** Leases are among the objects, but an import or a restore ends them. A recovery keeps them. */
         EXPORTED("""
                 ShareEntry: name
                 GroupState: objects

@@ -104,6 +104,11 @@ public final class HawserClient implements Hawser {
         engine.onLoopDied(cause);
     }
 
+    /** Returns the id of the cluster that it has connected to. */
+    public long cluster() {
+        return engine.connection.cluster();
+    }
+
     String trouble() {
         return engine.connection.trouble().text();
     }

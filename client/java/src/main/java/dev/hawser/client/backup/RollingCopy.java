@@ -63,6 +63,13 @@ public final class RollingCopy implements ShareScan.Sink {
                 .thenApply(stamp -> Instant.EPOCH.plus(Math.max(stamp, momentMicros), ChronoUnit.MICROS));
     }
 
+    /** Has a finished copy roll on, to a moment after this call. */
+    public void moveOn() {
+        historyAfter = moment().latest();
+        history = null;
+        isDone = false;
+    }
+
     /** Does some of the work, and returns the share whose deletion it must wait for, if any. A step that has failed may be repeated. */
     public CompletableFuture<Optional<ListedShare>> step() {
         if (history != null) {

@@ -40,15 +40,22 @@ public final class Spool {
 
     private final class Spooled {
         final ListedShare share;
+        final boolean keepsObjects;
         final List<Supplier<Slice>> pieces = new ArrayList<>(0);
         ByteWriter buffer = new ByteWriter(0);
         long bytes;
+        boolean isWritten;
 
         Spooled(ListedShare share) {
             this.share = share;
+            keepsObjects = isWanted.test(share.name());
         }
 
         void add(Change change) {
+            isWritten = true;
+            if (!keepsObjects) {
+                return;
+            }
             int sizeBefore = buffer.size();
             change.write(buffer);
             bufferedBytes += buffer.size() - sizeBefore;
@@ -69,11 +76,11 @@ public final class Spool {
         }
 
         boolean isUnwritten() {
-            return pieces.isEmpty() && buffer.size() == 0;
+            return !isWritten;
         }
     }
 
-    /** It ignores the shares whose names are not wanted. */
+    /** The shares whose names are not wanted stay empty. They are listed, to tell which references are alive. */
     public Spool(Scratch scratch, int maxBufferedBytes, Predicate<String> isWanted) {
         this.isWanted = isWanted;
         this.scratch = scratch;
@@ -82,9 +89,7 @@ public final class Spool {
 
     /** Returns what takes the objects of a share's copy. */
     public Consumer<Change> addCopy(ListedShare share) {
-        return isWanted.test(share.name())
-                ? byId.computeIfAbsent(share.id(), id -> new Spooled(share))::add
-                : change -> {};
+        return byId.computeIfAbsent(share.id(), id -> new Spooled(share))::add;
     }
 
     /** Takes the commits up to a time. A share without a copy must have had no commit before the first increment. */
@@ -104,7 +109,7 @@ public final class Spool {
     private void add(Increment increment, long throughTime, Function<HistoryRecord.Changes, Change> toChange) {
         Map<Integer, ListedShare> unknown = new TreeMap<>();
         for (ListedShare share : increment.shares()) {
-            if (!byId.containsKey(share.id()) && !deleted.contains(share.id()) && isWanted.test(share.name())) {
+            if (!byId.containsKey(share.id()) && !deleted.contains(share.id())) {
                 unknown.put(share.id(), share);
             }
         }
@@ -142,7 +147,7 @@ public final class Spool {
 
     /** Adds a share that has no objects, unless it is there or a record has deleted it. */
     public void addUnlessDeleted(ListedShare share) {
-        if (!isDeleted(share) && isWanted.test(share.name())) {
+        if (!isDeleted(share)) {
             byId.computeIfAbsent(share.id(), id -> new Spooled(share));
         }
     }

@@ -1,0 +1,51 @@
+package dev.hawser.cli.transfer;
+
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Some objects of one collection that each stand alone, in the order of their keys.
+ *
+ * @param keyTypeCheck throws if a share has the collection with another type of key
+ */
+record Entries(String share, List<Change.Put> puts, Consumer<Pages> keyTypeCheck, Conflicts conflicts) implements Step {
+    static long bytesOf(Change.Put put) {
+        return (long) put.key().length() + put.object().length;
+    }
+
+    @Override
+    public long bytes() {
+        return puts.stream().mapToLong(Entries::bytesOf).sum();
+    }
+
+    /** Its reads keep it from overwriting what an application has written since the plan was made. */
+    @Override
+    public void write(ShareWriter writer) {
+        keyTypeCheck.accept(writer.base().pages());
+        var range =
+                new KeyRange(puts.get(0).key(), puts.get(puts.size() - 1).key().successor());
+        if (conflicts.rule() == ShareLoader.OnConflict.OVERWRITE) {
+            puts.forEach(writer::write);
+        } else if (writer.base().pages().firstIn(range) == null) {
+            writer.dependOn(range);
+            puts.forEach(writer::write);
+        } else {
+            for (Change.Put put : puts) {
+                if (conflicts.isToWrite(share, put, writer.get(put.key()))) {
+                    writer.write(put);
+                }
+            }
+        }
+    }
+
+    @Override
+    public List<Step> split() {
+        return puts.stream()
+                .<Step>map(put -> new Entries(share, List.of(put), keyTypeCheck, conflicts))
+                .toList();
+    }
+}

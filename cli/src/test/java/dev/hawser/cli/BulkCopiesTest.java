@@ -1,0 +1,304 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Hawser;
+import dev.hawser.Lease;
+import dev.hawser.Ref;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
+import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.client.view.CountedShare;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Values;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Lineage;
+import dev.hawser.testkit.TestCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What exports, imports and restores make of leases, references and the keys of queues. */
+class BulkCopiesTest {
+    record Slot(Ref<String> ship) {}
+
+    record Box(int number, String padding) {}
+
+    private static final TestCluster CLUSTER = TestCluster.start(1);
+
+    private final Hawser hawser = CLUSTER.connect();
+    private final Path lines;
+    private final Path backup;
+
+    BulkCopiesTest(@TempDir Path folder) {
+        lines = folder.resolve("port.jsonl");
+        backup = folder.resolve("port.backup");
+    }
+
+    @AfterEach
+    void disconnect() {
+        hawser.close();
+    }
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @Test
+    void anImportPutsNoValueOfTheClusterUnderAnOldLease() throws Exception {
+        SharedMap<String, String> cranes = hawser.create("kept").map("cranes", String.class);
+        acquire(cranes, "Ann");
+        Files.writeString(lines, run("export", "kept").succeeded());
+        hawser.run(tx -> cranes.put(tx, "c1", "for good"));
+
+        String told = run("import", lines, "--keep-existing").succeeded();
+
+        assertThat(run("export", "kept").succeeded()).contains("for good").doesNotContain("$leases");
+        assertThat(told).contains("1 leased");
+    }
+
+    @Test
+    void noImportOrRestoreGivesALeaseBack() throws Exception {
+        SharedMap<String, String> cranes = hawser.create("fenced").map("cranes", String.class);
+        Lease<String> former = acquire(cranes, "Ann");
+        Files.writeString(lines, run("export", "fenced").succeeded());
+        run("backup", backup).succeeded();
+        hawser.run(tx -> cranes.delete(tx, "c1"));
+
+        run("import", lines).succeeded();
+        run("restore", backup, "--shares", "fenced").succeeded();
+        hawser.open("fenced");
+        assertThat(former.isHeld(hawser.snapshot())).isFalse();
+
+        Lease<String> present = acquire(cranes, "Bo");
+        run("import", lines, "--overwrite").succeeded();
+        run("restore", backup, "--shares", "fenced").succeeded();
+        hawser.open("fenced");
+        assertThat(former.isHeld(hawser.snapshot())).isFalse();
+        assertThat(present.isHeld(hawser.snapshot())).isTrue();
+    }
+
+    @Test
+    void aRestoreWritesNoHalfOfALease() throws Exception {
+        Share share = hawser.create("halves");
+        // One map lies before the notes, and one after.
+        for (String name : List.of("#first", "last")) {
+            SharedMap<String, String> cranes = share.map(name, String.class);
+            acquire(cranes, "dead holder");
+            hawser.run(tx -> cranes.put(tx, "c2", "ordinary"));
+        }
+        acquire(hawser.create("halves/only").map("cranes", String.class), "dead holder");
+        run("backup", backup).succeeded();
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), backup).succeeded();
+
+            assertThat(hawser("export", "-c", restored.addresses(), "halves")
+                            .succeeded()
+                            .lines())
+                    .hasSize(2)
+                    .allMatch(line -> line.contains("ordinary"));
+        }
+    }
+
+    private Lease<String> acquire(SharedMap<String, String> cranes, String holder) throws Exception {
+        Lease<String> lease = hawser.lease(cranes, "c1", Duration.ofDays(1));
+        assertThat(hawser.<Boolean>transact(tx -> lease.tryAcquire(tx, holder))).isTrue();
+        return lease;
+    }
+
+    @Test
+    void aDeadReferenceStaysDeadInAnotherCluster() throws Exception {
+        refer("dead/yard", "old", "dead/call");
+        hawser.delete("dead/call");
+        refer("dead/yard", "new", "dead/call");
+        run("backup", backup).succeeded();
+        String before = run("export", "dead/*").succeeded();
+
+        run("restore", backup, "--shares", "dead/*").succeeded();
+        try (var other = TestCluster.start(1)) {
+            Hawser there = other.connect();
+            // Its next shares then get the generation of the one that was deleted.
+            while (generationOf(there.create("spare")) < generationOf(hawser.open("dead/yard"))) {
+                there.delete("spare");
+            }
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "dead/*")
+                    .succeeded();
+
+            assertThat(hawser("export", "-c", other.addresses(), "dead/*").succeeded())
+                    .isEqualTo(before)
+                    .containsOnlyOnce("deleted");
+        }
+    }
+
+    private static long generationOf(Share share) {
+        return ((CountedShare) share).identity().generation();
+    }
+
+    @Test
+    void anExportShowsAReferenceAsItWasAtItsMoment() throws Exception {
+        SharedMap<String, String> filler = hawser.create("slow/a").map("filler", String.class);
+        hawser.run(tx -> Stream.of("a", "b").forEach(key -> filler.put(tx, key, "x".repeat(600_000))));
+        refer("slow/b", "early", "call/early");
+        refer("slow/b", "late", "call/late");
+        hawser.delete("call/early");
+        var pipe = new StringWriter() {
+            @Override
+            public void flush() {
+                hawser.delete("call/late");
+            }
+        };
+
+        int exitStatus = HawserCommand.commandLine()
+                .setOut(new PrintWriter(pipe))
+                .execute("export", "-c", CLUSTER.addresses(), "slow/*");
+
+        assertThat(exitStatus).isZero();
+        assertThat(pipe.toString().lines().filter(line -> line.contains("deleted")))
+                .singleElement()
+                .asString()
+                .contains("call/early");
+    }
+
+    private void refer(String yard, String slot, String call) throws Exception {
+        SharedMap<String, Slot> slots = hawser.create(yard).map("slots", Slot.class);
+        SharedMap<String, String> ships = hawser.create(call).map("ships", String.class);
+        hawser.run(tx -> {
+            ships.put(tx, "ship", slot);
+            slots.put(tx, slot, new Slot(ships.ref("ship")));
+        });
+    }
+
+    @Test
+    void aJobFromTheFutureOfARecoveredClusterIsNotOvertaken() throws Exception {
+        SharedQueue<String> old = hawser.create("crane").queue("jobs", String.class);
+        long nextYear = hawser.snapshot().time() + Lineage.LEAP_MICROS;
+        var late = new Change.Put(
+                Effects.appendsAfter(
+                                CollectionKey.of("jobs", CollectionKind.QUEUE).prefix(), nextYear)
+                        .from(),
+                Fields.of("", Values.ofString("second")));
+        hawser.run(tx -> old.append(tx, "first"));
+        hawser.run(tx -> ((RawTransaction) tx).writer("crane").write(late));
+        run("backup", backup).succeeded();
+        hawser.delete("crane");
+
+        run("restore", backup, "--shares", "crane").succeeded();
+
+        SharedQueue<String> jobs = hawser.open("crane").queue("jobs", String.class);
+        hawser.run(tx -> jobs.append(tx, "third"));
+        assertThat(jobs.values(hawser.snapshot())).containsExactly("first", "second", "third");
+    }
+
+    @Test
+    void aRestoreFillsUpAQueueUnderAnyPattern() throws Exception {
+        refer("again/a", "slot", "again/a");
+        SharedQueue<String> first = hawser.create("again/b").queue("jobs", String.class);
+        hawser.run(tx -> Stream.of("1", "2", "3").forEach(job -> first.append(tx, job)));
+        run("backup", backup).succeeded();
+        run("restore", backup, "--shares", "again/*", "--as", "copy/*").succeeded();
+
+        for (String name : List.of("again/b", "copy/b")) {
+            SharedQueue<String> jobs = hawser.open(name).queue("jobs", String.class);
+            hawser.run(jobs::discard);
+            run("restore", backup, "--shares", "again/b", "--as", name).succeeded();
+
+            hawser.open(name);
+            assertThat(jobs.values(hawser.snapshot())).containsExactly("1", "2", "3");
+        }
+    }
+
+    @Test
+    void aShareIsRestoredWhileAnotherGroupIsDown() throws Exception {
+        refer("lone", "slot", "lone");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3))) {
+            Hawser there = other.connect();
+            there.create("lone");
+            hawser("move", "-c", other.addresses(), "lone", 1).succeeded();
+            var groups =
+                    Json.read(there.admin("status", "{}"), ClusterStatus.class).groups();
+            int needed = groups.get(1).wanted().get(0);
+            other.crashServer(groups.stream()
+                    .map(group -> group.wanted().get(0))
+                    .filter(server ->
+                            server != needed && !groups.get(0).wanted().contains(server))
+                    .findAny()
+                    .orElseThrow());
+            Files.writeString(lines, """
+                    {"share":"lone","collection":"more","key":1,"value":{"$ref":{"share":"lone","collection":"c","key":1}}}
+                    """);
+
+            hawser("restore", "-c", other.address(needed), backup, "--shares", "lone")
+                    .succeeded();
+            hawser("import", "-c", other.address(needed), lines).succeeded();
+        }
+    }
+
+    @Test
+    void aRefusedCopyCreatesNoShare() throws Exception {
+        refer("refused/b", "slot", "refused/a");
+        Files.writeString(lines, run("export", "refused/b").succeeded());
+        run("backup", backup).succeeded();
+        refer("refused/b", "slot", "refused/b");
+        hawser.delete("refused/a");
+
+        assertThat(run("import", lines).failed()).contains("slots/slot");
+        assertThat(run("restore", backup, "--shares", "refused/*").failed()).contains("overwrites nothing");
+
+        assertThat(hawser.list("refused/")).containsExactly("refused/b");
+    }
+
+    @Test
+    void anImportSwapsTheValuesOfAUniqueIndexAcrossItsTransactions() throws Exception {
+        int count = 30;
+        String padding = "x".repeat(90_000);
+        SharedMap<Integer, Box> boxes = hawser.create("swap").map("boxes", Integer.class, Box.class);
+        hawser.run(tx -> IntStream.range(0, count).forEach(n -> boxes.put(tx, n, new Box(n, ""))));
+        run("index", "create", "--unique", "numbers", "swap", "boxes", "number").succeeded();
+        Files.write(
+                lines,
+                IntStream.range(0, count)
+                        .mapToObj(n -> boxLine(n, n % 3 == 0 ? (n + 3) % count : n, padding))
+                        .toList());
+
+        run("import", lines, "--overwrite").succeeded();
+
+        hawser.open("swap");
+        assertThat(boxes.values(hawser.snapshot()))
+                .allMatch(box -> box.padding().equals(padding));
+        assertThat(boxes.require(hawser.snapshot(), 0).number()).isEqualTo(3);
+        Files.write(lines, List.of(boxLine(0, 1, "")));
+        assertThat(run("import", lines, "--overwrite").failed()).contains("unique index");
+        hawser.delete("swap");
+    }
+
+    private static String boxLine(int key, int number, String padding) {
+        return "{'share':'swap','collection':'boxes','key':%d,'value':{'number':%d,'padding':'%s'}}"
+                .formatted(key, number, padding)
+                .replace('\'', '"');
+    }
+
+    private static Ran run(Object... arguments) {
+        return hawser(Stream.concat(Stream.of(arguments), Stream.of("-c", CLUSTER.addresses()))
+                .toArray());
+    }
+}

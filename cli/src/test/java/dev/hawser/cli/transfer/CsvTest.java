@@ -1,0 +1,188 @@
+package dev.hawser.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.server.json.JsonEntry;
+import dev.hawser.server.json.TypedJson;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** A table is read as it was meant, or refused. In these tables ~ ends a line, ^ is a byte-order mark, and > a tab. */
+class CsvTest {
+    private final Path path;
+
+    CsvTest(@TempDir Path folder) {
+        path = folder.resolve("table");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"192.168.100.201", "01.10", "08.30", "-007", "+49 171 234 567", "12345678901234567.89", "1.5e999"
+            })
+    void digitsThatANumberWouldChangeStayText(String cell) throws IOException {
+        assertThat(read("t.csv", "key;x~a;" + cell, null).get(0).at("/value/x").textValue())
+                .isEqualTo(cell);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            t.csv | key,m,kg~a,"12,19",24.500                  | line 2: '24.500' | --decimal-mark , | a={"m":12.19,"kg":24500}
+            t.csv | key,kg~a,24.500                            | line 2: '24.500' | --decimal-mark . | a={"kg":24.5}
+            t.csv | key;m;day~a;12,19;13.10                    | line 2: '12,19'  | --type day=text  | a={"m":12.19,"day":"13.10"}
+            t.csv | key,v~a,1.9~b,1.10                         | line 3: '1.10'   | --type v=text    | a={"v":"1.9"} b={"v":"1.10"}
+            t.csv | key;length, m~a;12,19                      | line 1:          | --separator ;    | a={"length, m":12.19}
+            t.tsv | key,n~a,1                                  | line 1:          | --separator ,    | a={"n":1}
+            t.csv | Yard,Block A~,~key,ok~a,true               | line 1:          | --header 3       | a={"ok":true}
+            t.csv | Yard,Block A~,~key,2027~a,1                | line 1:          | --header 3       | a={"2027":1}
+            t.csv | Yard,Block A~By,Ann~,~key,to~a,Bonn        | line 1:          | --header 4       | a={"to":"Bonn"}
+            t.csv | slot,1~a,2                                 | line 1:          | --header 1       | a={"1":2,"slot":"a"}
+            t.csv | key,to~a,Bonn~to,key                       | line 3:          | --header 1       | a={"to":"Bonn"} to={"to":"key"}
+            t.csv | May,~,~key,to~a,Bonn~June,~,~key,to        | line 5:          | --header 3       | a={"to":"Bonn"} June={}
+            t.csv | key,ok~a,true~b,false~c,n/a                | line 4: 'n/a'    | --type ok=text   | a={"ok":"true"} b={"ok":"false"} c={"ok":"n/a"}
+            t.csv | key,n~a,1~Total ,1                         | row of totals    | --type key=text  | a={"n":1} Total ={"n":1}
+            t.csv | key,n~a,1~a ,2                             | line 3:          | --type key=text  | a={"n":1} a ={"n":2}
+            """)
+    void aDoubtIsNamedWithTheOptionThatSettlesIt(
+            String name, String table, String error, String option, String expected) throws IOException {
+        assertThatThrownBy(() -> read(name, table, null)).hasMessageContainingAll(error, option.split(" ", -1)[0]);
+        assertEntries(read(name, table, option), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            t.csv | sep=;~key;length, m~a;12,19                     | a={"length, m":12.19}
+            t.tsv | last, first>n~Doe, Jane>1                       | Doe, Jane={"last, first":"Doe, Jane","n":1}
+            t.csv | ^key,ok~a,true~^key,ok~b,false~^c,true          | a={"ok":true} b={"ok":false} c={"ok":true}
+            t.csv | ^"key","ok"~a,true~^"Key ","OK",~b,false        | a={"ok":true} b={"ok":false}
+            t.csv | sep=;~Yard;~;~key;n~a;1~sep=;~Yard;~;~key;n~b;2 | a={"n":1} b={"n":2}
+            t.csv | slot,n~~a,1~b,2                                 | a={"slot":"a","n":1} b={"slot":"b","n":2}
+            t.csv | slot,to~~a,Ulm~~b,Bonn                          | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
+            t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":12.5,"t":1.234} b={"eur":3.25,"t":2}
+            t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
+            t.csv | key,$decimal~a,1                                | a={"$record":{"$decimal":1}}
+            """)
+    void aTableThatLeavesNoDoubtNeedsNoOption(String name, String table, String expected) throws IOException {
+        assertEntries(read(name, table, null), expected);
+    }
+
+    @Test
+    void aYearOfTwoDigitsNeedsItsCentury() throws IOException {
+        String table = "key,born~a,3/4/87~b,3/4/05";
+
+        assertThatThrownBy(() -> read("t.csv", table, "--type born=date:d/M/yy"))
+                .hasMessageContaining("d/M/yy@");
+        assertThatThrownBy(() -> read("t.csv", table, "--type born=date:d/M/y")).hasMessageContaining("'3/4/87'");
+        assertEntries(
+                read("t.csv", table, "--type born=date:d/M/yy@1950"),
+                "a={\"born\":\"1987-04-03\"} b={\"born\":\"2005-04-03\"}");
+    }
+
+    @Test
+    void aRepeatedHeaderIsNamed() throws IOException {
+        assertThat(open("t.csv", "key,n~a,1~key,n~b,2", null).describe()).contains("Line 3");
+    }
+
+    @Test
+    void randomTablesOfAnyCountryAreReadAsTheyWereMeantOrRefused() throws IOException {
+        int tables = 600;
+        int refused = 0;
+        for (int seed = 0; seed < tables; seed++) {
+            var random = new Random(seed * 7_919L);
+            Locale locale = List.of(Locale.US, Locale.GERMANY, Locale.FRANCE).get(random.nextInt(3));
+            String separator = List.of(",", ";", "\t").get(random.nextInt(3));
+            int[] scales = {random.nextInt(5), random.nextInt(5)};
+            String format = random.nextBoolean() ? "%,." : "%.";
+            List<List<BigDecimal>> numbers = new ArrayList<>();
+            List<String> codes = new ArrayList<>();
+            var table = new StringBuilder(String.join(separator, "key", "code", "x", "y"));
+            for (int row = 0, rows = 1 + random.nextInt(4); row < rows; row++) {
+                numbers.add(Stream.of(scales[0], scales[1])
+                        .map(scale -> BigDecimal.valueOf(random.nextInt() >> random.nextInt(32), scale))
+                        .toList());
+                codes.add(List.of("0%2$d.30", "192.168.%d.20%d", "+49 %d 234 56%d", "-0%d%d")
+                        .get(seed % 4)
+                        .formatted(100 + random.nextInt(100), random.nextInt(10)));
+                table.append("~k").append(row).append(separator).append(codes.get(row));
+                for (BigDecimal number : numbers.get(row)) {
+                    String cell = String.format(locale, format + number.scale() + "f", number);
+                    table.append(separator).append(cell.contains(separator) ? '"' + cell + '"' : cell);
+                }
+            }
+            List<JsonNode> entries;
+            try {
+                entries = read("t.csv", table.toString(), null);
+            } catch (IllegalArgumentException doubt) {
+                refused++;
+                assertThat(doubt).as("%s", table).hasMessageContaining("--decimal-mark");
+                entries = read("t.csv", table.toString(), "--decimal-mark " + (locale.equals(Locale.US) ? "." : ","));
+            }
+            assertThat(entries).hasSameSizeAs(codes);
+            for (int row = 0; row < entries.size(); row++) {
+                JsonNode value = entries.get(row).path("value");
+                assertThat(value.path("code").textValue()).as("%s", table).isEqualTo(codes.get(row));
+                assertThat(Stream.of(value.path("x"), value.path("y"))
+                                .map(n -> (n.isObject() ? n.path("$float") : n).asDouble()))
+                        .as("%s", table)
+                        .containsExactlyElementsOf(numbers.get(row).stream()
+                                .map(BigDecimal::doubleValue)
+                                .toList());
+            }
+        }
+        assertThat(refused).isBetween(1, tables / 4);
+    }
+
+    private static void assertEntries(List<JsonNode> entries, String expected) throws IOException {
+        String[] each = expected.split("(?<=}) ", -1);
+        assertThat(entries).hasSameSizeAs(each);
+        for (int i = 0; i < each.length; i++) {
+            String[] parts = each[i].split("=", 2);
+            assertThat(entries.get(i).path("key").asText()).isEqualTo(parts[0]);
+            assertThat(JsonLines.JSON.readTree(entries.get(i).path("value").toString()))
+                    .isEqualTo(JsonLines.JSON.readTree(parts[1]));
+        }
+    }
+
+    /** Returns the lines that an export of the table would have. */
+    private List<JsonNode> read(String name, String table, @Nullable String options) throws IOException {
+        List<JsonNode> lines = new ArrayList<>();
+        open(name, table, options).forEach(line -> {
+            JsonEntry entry;
+            try {
+                entry = line.entry().get();
+            } catch (IllegalArgumentException bad) {
+                throw new IllegalArgumentException("line " + line.number() + ": " + bad.getMessage(), bad);
+            }
+            lines.add(JsonEntry.toJson(
+                    entry.share(),
+                    Objects.requireNonNull(entry.key()),
+                    entry.object(),
+                    new TypedJson(Reference::generation)));
+        });
+        return lines;
+    }
+
+    private CsvEntries open(String name, String table, @Nullable String options) throws IOException {
+        Files.writeString(
+                path, table.replace("~", "\r\n").replace('^', '\uFEFF').replace('>', '\t'));
+        String[] arguments = ("--share s" + (options == null ? "" : " " + options)).split(" ", -1);
+        return new CsvEntries(new TextFile(path, name, null), CommandLine.populateCommand(new CsvOptions(), arguments));
+    }
+}

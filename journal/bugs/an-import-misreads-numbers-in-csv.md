@@ -1,0 +1,15 @@
+# A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** `24.500` beside `"12,19"` became 24.5. `192.168.100.201`, `08.30`, `-007` and `+49 171 234 567` became numbers, long decimals were rounded, and the year 87 became 2087.
+
+**Cause.** A file with commas was taken to have decimal points. Only whole numbers were examined for digits that a number would lose.
+
+**Fix.** A point is assumed only if another column shows it, and two marks in one table are refused. Digits that a number would change make their column text. `1.10` beside `1.9` is refused, and a year of two digits needs its earliest year. We did not demand that each number print back as its cell, as prices such as `12.50` would then be text. So versions that all have two decimals still pass for numbers.
+
+**Cost.** Some tables need `--decimal-mark` or `--type` that did not.
+
+**Test.** `CsvTest`, whose cases for these cells and whose seeded tables failed before the fix.

@@ -1,0 +1,15 @@
+# An import gives a lease back to a holder that was fenced
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** After the import of an older export, a former holder's `require` passed again, and the rightful holder was fenced. `restore --shares` used the same loader.
+
+**Cause.** Notes were loaded like any data, with their tokens.
+
+**Fix.** [Bulk copies](../bulk-copies.md) leave out each note and its entry.
+
+**Cost.** A leased entry is not imported or restored.
+
+**Test.** `BulkCopiesTest.noImportOrRestoreGivesALeaseBack`, which failed before the fix.

@@ -1,0 +1,15 @@
+# What belongs together in a bulk copy
+
+Imports and restores wrote objects in the order of their keys, and cut them into transactions by size. But a list's element is three objects, a lease is two, and a queue's items depend on each other's order.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| A lease | Each loader leaves out the note and the entry, as the lease's end would | Both in one commit with a new token would block the key for up to a day, for a holder that does not exist |
+| Where it is left out | When loading | Leaving it out of exports and backups would not cover older files, and they would no longer show their moment |
+| A large list or queue | The first transaction decides for all of it, and the pieces follow one by one | One commit is limited to 32 MB, and to 2 MB in a full cluster |
+| An application's element in a list that has been begun | It stays, and the rest is inserted around it | Stopping would leave `--keep-existing` with half of the file and exit 0 |
+| A list in a whole restore | In the order of its keys, as before | Nobody can see the cluster until the restore has ended |
+
+`ShareLoader` has the one switch over the kinds of collection. `ShareLoaderTest` loses each transaction of a load in turn, and writes just before each.
+
+An interrupted import cannot be told from an application that has removed a list's end. So if the application has also added to the list, a second run meets a conflict.
