@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,21 @@ class ImportExportTest {
         load("--overwrite").succeeded();
         assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("MSKU1", "MSKU2");
         assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(1);
+    }
+
+    @Test
+    void aFileMayHaveMoreSharesThanASessionCanOpen() throws Exception {
+        Files.write(
+                file,
+                IntStream.range(0, 5_000)
+                        .mapToObj(n -> "{\"share\":\"many/" + n + "\",\"collection\":\"c\",\"key\":1,\"value\":1}")
+                        .toList());
+
+        assertThat(load().succeeded()).contains("5,000 objects into 5,000 shares");
+        assertThat(hawser.open("many/4999")
+                        .map("c", Integer.class, Integer.class)
+                        .values(hawser.snapshot()))
+                .containsExactly(1);
     }
 
     @ParameterizedTest

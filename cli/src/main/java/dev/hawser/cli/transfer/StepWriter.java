@@ -16,11 +16,15 @@ final class StepWriter {
     /** Any cluster takes a commit of this size. */
     private static final int SMALL_COMMIT_BYTES = 1 << 20;
 
+    /** With more shares waiting for their transactions, it would come near what a session may have open. */
+    private static final int MOST_SHARES_IN_FLIGHT = 1_024;
+
     private final BulkWriter writes;
     private final boolean overwrites;
     private final List<Step> pending = new ArrayList<>();
     private final List<Step> setAside = new ArrayList<>();
     private final List<Share> keptOpen = new ArrayList<>();
+    private int sharesInFlight;
     private long pendingBytes;
     private long setAsideBytes;
 
@@ -45,7 +49,9 @@ final class StepWriter {
     /** Closes shares once their steps so far are done. */
     void thenClose(List<Share> shares) {
         submitPending();
+        sharesInFlight += shares.size();
         writes.then(() -> {
+            sharesInFlight -= shares.size();
             Set<String> needed = setAside.stream().map(Step::share).collect(Collectors.toSet());
             for (Share share : shares) {
                 if (needed.contains(share.name())) {
@@ -55,6 +61,9 @@ final class StepWriter {
                 }
             }
         });
+        if (sharesInFlight >= MOST_SHARES_IN_FLIGHT) {
+            writes.awaitAll();
+        }
     }
 
     void finish() {
