@@ -243,6 +243,28 @@ test('after an outage the process is back at the gateway that has its shares', a
   expect(present()).toBe(first.host);
 });
 
+test.each([5000, 7000, 10_000, 13_000])('so is a process that was itself cut off for %d ms', async (ms) => {
+  const { connection, first, others, present, frozen } = await start(TWENTY);
+  first.say(naming(FALLBACKS, [first.host, ...others]));
+  TWENTY.forEach((host) => frozen.add(host));
+  await pass(ms);
+  frozen.clear();
+  await pass(3000);
+  expect([connection.isUp, present()]).toEqual([true, first.host]);
+});
+
+test('if most gateways stay silent after a cut, the process takes the one that has answered', async () => {
+  const { connection, links, first, others, present, frozen } = await start();
+  first.say(naming(FALLBACKS, [first.host, ...others]));
+  HOSTS.forEach((host) => frozen.add(host));
+  await pass(7000);
+  const dialled = links.length;
+  frozen.delete(others[3]!);
+  while (!links.slice(dialled).some(({ host }) => host === others[3])) await pass(10);
+  await pass(700);
+  expect([connection.isUp, present()]).toEqual([true, others[3]]);
+});
+
 test('a refusal says how every gateway has failed since the last welcome', async () => {
   const { connection, frozen, refusing, links } = await start(['a:1', 'b:1']);
   frozen.add('a:1');

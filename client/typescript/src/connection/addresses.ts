@@ -23,6 +23,7 @@ export class Addresses {
   #failures = 0;
   #refusals = 0;
   #isRanked = false;
+  #firstToAnswer: string | undefined;
 
   constructor(urls: readonly string[]) {
     this.#urls = [...urls];
@@ -58,6 +59,19 @@ export class Addresses {
    */
   get isInOutage(): boolean {
     return this.#isRanked && this.#refusals >= REFUSALS_IN_AN_OUTAGE;
+  }
+
+  /**
+   * Whether the silence may be that of the process's own network. When that ends, it too would be at whichever address it had got to,
+   * as after an outage. So it only asks them.
+   */
+  get mayBeCutOff(): boolean {
+    return this.#isRanked && this.wasLastUnanswered && this.#firstToAnswer === undefined;
+  }
+
+  /** The gateway that was the first to end a silence, until the next welcome. */
+  get firstToAnswer(): string | undefined {
+    return this.#firstToAnswer;
   }
 
   get wasLastUnanswered(): boolean {
@@ -141,7 +155,15 @@ export class Addresses {
     this.#unanswered = 0;
   }
 
+  /** Returns where to start a session, now that this gateway would take one. After a silence, the best gets one try first. */
+  chooseAfterAnswerOf(url: string): string {
+    if (!this.mayBeCutOff) return url;
+    this.#firstToAnswer = url;
+    return this.#urls[0]!;
+  }
+
   onWelcomed(): void {
+    this.#firstToAnswer = undefined;
     this.#refusals = 0;
     this.onAnswered();
   }

@@ -90,7 +90,7 @@ export class Connection {
   #former: Session | undefined;
   #ticker: ReturnType<typeof setInterval> | undefined;
   #redial: ReturnType<typeof setTimeout> | undefined;
-  /** During an outage, a session may only ask whether its gateway would take one. */
+  /** During an outage or a silence, a session may only ask whether its gateway would take one. */
   #onlyAsks = false;
   #cluster = 0n;
   #hasOverloadToReport = false;
@@ -257,7 +257,7 @@ export class Connection {
 
   #dial(): void {
     const url = this.#addresses.next();
-    this.#onlyAsks = this.#addresses.isInOutage && !this.#addresses.isBest(url);
+    this.#onlyAsks = (this.#addresses.isInOutage || this.#addresses.mayBeCutOff) && !this.#addresses.isBest(url);
     try {
       this.#session = new Session(url, this.openSocket(url), this.#mainListener);
     } catch (failure) {
@@ -291,8 +291,8 @@ export class Connection {
   #switchTo(url: string, why: string, wasAsked: boolean): void {
     if (wasAsked) this.listener.onMovingAsAsked();
     this.#silentTicks = 0;
+    this.#addresses.turnTo(this.#addresses.chooseAfterAnswerOf(url));
     this.#addresses.onAnswered();
-    this.#addresses.turnTo(url);
     this.#abandon({ code: 'unavailable', text: `Left gateway ${this.#session?.url}, as ${why}.` }, 0);
   }
 
@@ -394,6 +394,8 @@ export class Connection {
       this.#chooser.tick(session);
     } else if (session && this.#addresses.areManySilent) {
       this.#chooser.onManySilent(session);
+    } else if (session && this.#addresses.firstToAnswer !== undefined) {
+      this.#chooser.onAnotherHasAnswered(session, this.#addresses.firstToAnswer);
     }
     this.#updateState();
     this.listener.onTick();
@@ -440,6 +442,8 @@ export class Connection {
     if (message.kind === 'goodbye') return this.#onGoodbye(message);
     if (!session.isWelcomed && message.kind !== 'welcome') return this.#fail('a session starts with a welcome');
     if (this.#onlyAsks) {
+      if (!this.#addresses.isInOutage)
+        return this.#switchTo(session.url, 'it was only asked whether it answers', false);
       this.#addresses.onOutageOver();
       return this.#dialAgain(0);
     }

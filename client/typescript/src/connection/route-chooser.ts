@@ -131,6 +131,11 @@ export class RouteChooser {
     this.#begin('noWelcome', [...urls]);
   }
 
+  /** The best gateway may be out of reach for good, so it gets only a head start on the one that is known to answer. */
+  onAnotherHasAnswered(present: Session, url: string): void {
+    if (present.silentTicks === 2 && present.url !== url) this.#begin('noWelcome', [url]);
+  }
+
   onOutOfTouch(hosts: readonly string[]): void {
     this.#outOfTouch = this.addresses.known(hosts);
     if (this.#outOfTouch.length > 0) return;

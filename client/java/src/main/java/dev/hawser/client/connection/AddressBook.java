@@ -35,6 +35,9 @@ final class AddressBook {
     private int unanswered;
     private boolean isRanked;
 
+    /** The gateway that was the first to end a silence, until the next welcome. */
+    private @Nullable String firstToAnswer;
+
     AddressBook(List<String> given, ConnectionTuning tuning, RandomGenerator random) {
         this.tuning = tuning;
         this.random = random;
@@ -135,6 +138,28 @@ final class AddressBook {
                 && size() > MANY_SILENT + tuning.candidatesAtOnce();
     }
 
+    /**
+     * Tells whether the silence may be that of the process's own network. When that ends, it too would be at whichever address it had got
+     * to, as after an {@linkplain #isInOutage outage}. So it only asks them.
+     */
+    boolean mayBeCutOff() {
+        return isRanked && wasLastUnanswered() && firstToAnswer == null;
+    }
+
+    /** Returns where to start a session, now that this gateway would take one. After a silence, the best gets one try first. */
+    String chooseAfterAnswerOf(String address) {
+        if (!mayBeCutOff()) {
+            return address;
+        }
+        firstToAnswer = address;
+        return given.get(0);
+    }
+
+    @Nullable
+    String firstToAnswer() {
+        return firstToAnswer;
+    }
+
     boolean hasBeenRefused() {
         return refusals > 0;
     }
@@ -170,6 +195,7 @@ final class AddressBook {
 
     void onWelcomed() {
         leadingElsewhere.clear();
+        firstToAnswer = null;
         refusals = 0;
         onAnswered();
     }

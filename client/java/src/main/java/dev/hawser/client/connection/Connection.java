@@ -185,8 +185,9 @@ public final class Connection {
     void switchTo(String address, String reason) {
         if (session != null) {
             health.onSignOfLife();
+            String chosen = addresses().chooseAfterAnswerOf(address);
             addresses().onAnswered();
-            leaveFor(session, address, reason);
+            leaveFor(session, chosen, reason);
         }
     }
 
@@ -337,7 +338,8 @@ public final class Connection {
     private void dial() {
         int patienceTicks = addresses().welcomePatienceTicks();
         String address = addresses().next();
-        boolean onlyAsks = addresses().isInOutage() && !addresses().isBest(address);
+        boolean onlyAsks = (addresses().isInOutage() || addresses().mayBeCutOff())
+                && !addresses().isBest(address);
         ToGateway.Hello hello = onlyAsks ? emptyHello() : listener.hello(cluster, tokens.current());
         session = dial(
                 address,
@@ -368,6 +370,8 @@ public final class Connection {
                 chooser.onAsked();
             } else if (addresses().areManySilent()) {
                 chooser.onManySilent();
+            } else if (addresses().firstToAnswer() != null) {
+                chooser.onAnotherHasAnswered();
             } else if (addresses().hasBeenRefused() && !addresses().isGiven(session.address())) {
                 chooser.onLearnedIsSilent();
             }
@@ -538,7 +542,7 @@ public final class Connection {
         }
     }
 
-    /** Hears the main session. During an outage that may only ask whether the gateway would take one. */
+    /** Hears the main session. During an outage or a silence that may only ask whether the gateway would take one. */
     private final class Main implements Session.Listener {
         private final boolean onlyAsks;
 
@@ -548,12 +552,14 @@ public final class Connection {
 
         @Override
         public void onMessage(Session from, ToProcess message) {
-            if (onlyAsks && message instanceof ToProcess.Welcome) {
+            if (!onlyAsks || !(message instanceof ToProcess.Welcome)) {
+                Connection.this.onMessage(from, message);
+            } else if (addresses().isInOutage()) {
                 endSession(from);
                 addresses().onOutageOver();
                 redial.ringBy(loop.nowMicros());
             } else {
-                Connection.this.onMessage(from, message);
+                switchTo(from.address(), "it was only asked whether it answers");
             }
         }
 

@@ -114,6 +114,16 @@ final class RouteChooser {
         }
     }
 
+    /** The best gateway may be out of reach for good, so it gets only a head start on the one that is known to answer. */
+    void onAnotherHasAnswered() {
+        if (present.ageTicks() == 2) {
+            String answered = connection.addresses().firstToAnswer();
+            begin(
+                    Reason.NO_WELCOME,
+                    others().stream().filter(other -> other.equals(answered)).toList());
+        }
+    }
+
     void onOutOfTouch(List<String> gateways) {
         outOfTouch.clear();
         others().stream().filter(gateways::contains).forEach(outOfTouch::add);

@@ -62,6 +62,21 @@ class GatewayAffinityTest {
         assertEachHoldsAThirdAtMost();
     }
 
+    /** A busy group hands out copies slowly, so views would stand still for as long as the gateways take to copy each other's shares. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 13})
+    void processesThatWereCutOffComeBackToTheGatewaysThatHaveTheirShares(int seconds) {
+        Runnable mend =
+                story.cluster.network().partition(SimulatedServer::isServer, host -> !SimulatedServer.isServer(host));
+        story.passMillis(1_000L * seconds);
+        mend.run();
+        story.passMillis(4_000);
+
+        assertThat(sessions(gateways).stream().mapToInt(Integer::intValue).sum())
+                .isEqualTo(PROCESSES);
+        assertEachHoldsAThirdAtMost();
+    }
+
     /** Each process asks another gateway whether it reaches the group. Copies for those questions would double the feeds. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
