@@ -1,11 +1,18 @@
 # Some calls go on failing after an outage at full load
 
-Reports: none. Harm: broken promise. State: open.
+Reports: K11. Harm: hang. State: not reproduced.
 
 **Found by** [the run on 500 machines](../crowd.md#on-500-machines).
 
-**For users.** At a whole port's load on 500 machines, 3 to 4% of calls were still failing 8 s after a cut had healed, and 28 s after all stores had restarted. None was applied wrongly, and the cause is not known.
+**For users.** On 500 machines at full load, a fifth of the processes that had been cut off stayed stale until the load ended; two likely causes are fixed, but that run has not been repeated.
 
-**How it showed.** The run ended before the failures did. Of the 315 processes that had been cut off, 64 still had stale views 37 s after the heal. Every copy became current once the load had stopped. The members' logs were not kept, and the rehearsal on 45 machines did not show it, so there is no test.
+**How it showed.** Of the 315 processes that had been cut off, 64 still had stale views 37 s after the heal, and 3 to 4% of all calls failed. Every copy became current once the load had stopped. The members' logs were not kept, and the rehearsal on 45 machines did not show it.
 
-Two runs of `peak --gateways 3 --scale 0.06 --rate 6 --writers 8 --fault overload` on one machine did not recover within 21 s either. [Two likely causes](../recovering-from-overload.md) of that have been removed, but those runs have not been repeated.
+**What was found.** The simulation shows two mechanisms that fit, and both are fixed.
+
+- [The cut scatters processes](a-cut-scatters-processes.md) over gateways that must copy their shares. For 315 processes that is up to 3 GB. A busy group hands out 32 MB a second, and lifts that limit when the load stops, which is when the views became current.
+- [A session whose way gets longer](a-longer-way-leaves-a-view-behind.md) carried only 8 KB in each round trip from then on.
+
+**What does not fit.** Slow copies should have freed a few processes each second, but the count only fell from about 70 to 64. All stores lost power meanwhile, which accounts for 15 of those 37 s. So we do not claim to have found the cause. No real processes were run behind delaying proxies.
+
+Two runs on one machine that did not recover from an overload have [their own page](overloaded-stores-leave-outcomes-unknown.md).

@@ -138,6 +138,9 @@ public final class Outlet {
     public void onReceipt(long bytes) {
         if (window != null) {
             window.onReceipt(bytes, loop.nowMicros());
+            if (window.advanceMeasuring(loop.nowMicros()) && !closed) {
+                transmit(Slice.of(new ToProcess.AskReceipt().encode()));
+            }
         }
     }
 

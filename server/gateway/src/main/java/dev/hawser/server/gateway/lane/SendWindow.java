@@ -14,6 +14,9 @@ import java.util.Deque;
  *
  * <p>The window follows the rate at which the link has just delivered. It at most doubles in a round trip, and falls only once
  * packets are seen to queue. The time for which a receipt may have waited for a busy lane counts as part of the round trip, and not as a queue.
+ *
+ * <p>A way that has got longer looks like a queue that no smaller window ends. So while the link seems slow, it is now and then left to
+ * drain, and its round trip is measured anew.
  */
 final class SendWindow {
     /** A session starts with this. It is a second of a link of 64 kbit/s, and doubles with each round trip on a fast one. */
@@ -22,6 +25,15 @@ final class SendWindow {
     private static final int PARTS = 4;
     /** Later packets count as part of the last one, so a process that gives no receipts costs bounded memory. */
     private static final int MAX_PACKETS = 256;
+    /** Each measurement leaves the link idle for a round trip, so they get rarer, up to one in so many times {@link #slowAfterMicros}. */
+    private static final int LONGEST_GAP_FACTOR = 16;
+
+    /** How far a new measurement of the round trip has got. Its two steps each end with the receipt for a tiny packet. */
+    private enum Measuring {
+        NOT,
+        DRAINING,
+        TIMING
+    }
 
     /** A packet on its way: where it ends in the stream, when it left, and how much had been received by then. */
     private record Packet(long end, long sentMicros, long receivedBefore) {}
@@ -40,6 +52,12 @@ final class SendWindow {
     private long roundTripMicros = Long.MAX_VALUE / 2;
     private long progressAtMicros;
     private long queuedForMicros;
+    private Measuring measuring = Measuring.NOT;
+    private long sentBeforeStep;
+    private long stepAtMicros;
+
+    /** How long the link must seem slow before the next measurement. */
+    private long gapMicros;
 
     SendWindow(Silence silence, Lateness lateness) {
         this.lateness = lateness;
@@ -49,7 +67,13 @@ final class SendWindow {
 
     /** Tells whether frames must wait, with so many more bytes about to be sent. */
     boolean isFull(int pendingBytes) {
-        return sent + pendingBytes - received >= limitBytes;
+        long allowedBytes = switch (measuring) {
+            case NOT -> limitBytes;
+            case DRAINING -> 0;
+            // On an empty link, all that is sent at once queues.
+            case TIMING -> limitBytes / 2;
+        };
+        return sent + pendingBytes - received >= allowedBytes;
     }
 
     long partBytes() {
@@ -100,17 +124,49 @@ final class SendWindow {
             roundTripMicros = Math.min(roundTripMicros, nowMicros - arrived.sentMicros);
         }
 
+        if (measuring != Measuring.NOT) {
+            return;
+        }
+
         // A receipt that comes with a probe may be late. So it proves a queue only by the oldest packet that it lacks.
         Packet oldest = packets.peek();
         long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - receiptMicros());
         if (oldest != null && queueingMicros > allowedMicros) {
             limitBytes = Math.max(LEAST_BYTES, Math.min(limitBytes, limitAtRateSince(oldest, nowMicros)));
         } else if (arrived != null && wasHalfUsed) {
-            limitBytes = Math.max(limitBytes, Math.min(limitBytes + newBytes, limitAtRateSince(arrived, nowMicros)));
+            // On a long way the rate alone would hardly raise the window, as the allowed queue is small beside the
+            // round trip.
+            boolean hasMetNoQueue = nowMicros - arrived.sentMicros <= roundTripMicros + allowedMicros / PARTS;
+            limitBytes = Math.max(
+                    limitBytes + (hasMetNoQueue ? newBytes / 2 : 0),
+                    Math.min(limitBytes + newBytes, limitAtRateSince(arrived, nowMicros)));
         }
         if (newBytes > 0) {
             noteProgress(queueingMicros > 0 && wasHalfUsed, nowMicros);
         }
+    }
+
+    /** Goes on with measuring, after a receipt. Tells whether a packet must follow at once that only asks for another. */
+    boolean advanceMeasuring(long nowMicros) {
+        if (measuring == Measuring.NOT && !isSlow()) {
+            stepAtMicros = nowMicros;
+            gapMicros = slowAfterMicros;
+        }
+        if (measuring == Measuring.NOT ? nowMicros - stepAtMicros < gapMicros : received <= sentBeforeStep) {
+            return false;
+        }
+        switch (measuring) {
+            case NOT -> measuring = Measuring.DRAINING;
+            case DRAINING -> measuring = Measuring.TIMING;
+            case TIMING -> {
+                measuring = Measuring.NOT;
+                roundTripMicros = nowMicros - stepAtMicros;
+                gapMicros = Math.min(4 * gapMicros, LONGEST_GAP_FACTOR * slowAfterMicros);
+            }
+        }
+        sentBeforeStep = sent;
+        stepAtMicros = nowMicros;
+        return measuring != Measuring.NOT;
     }
 
     private long limitAtRateSince(Packet packet, long nowMicros) {
