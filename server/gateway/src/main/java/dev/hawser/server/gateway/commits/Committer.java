@@ -10,12 +10,15 @@ public final class Committer {
     /** Those that have been sent an attempt that writes since the session's last {@code Acknowledge}. */
     final BitSet groupsUsed = new BitSet();
 
+    final LargeAttempts large;
+
     private final Caller caller;
     private final Budget.Account account;
 
     private long mayAskAtMicros = Long.MIN_VALUE;
 
-    Committer(Caller caller, Budget.Account account) {
+    Committer(Caller caller, Budget.Account account, LargeAttempts large) {
+        this.large = large;
         this.caller = caller;
         this.account = account;
     }
