@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pulls copies of shares from one group's leader, a few at a time, so that a herd of opens cannot crowd out commits. */
 final class Copier {
-    private static final int AT_ONCE = 2;
     private static final int REPEAT_TICKS = 3;
     private static final int FIRST_PATIENCE_TICKS = 20;
     private static final int MAX_PATIENCE_TICKS = 80;
@@ -98,7 +97,7 @@ final class Copier {
 
     void startMore() {
         pulls.removeIf(pull -> pull.share.isDiscarded());
-        while (pulls.size() < AT_ONCE && !waiting.isEmpty()) {
+        while (pulls.size() < AskCopy.MOST_AT_ONCE && !waiting.isEmpty()) {
             HeldShare share = waiting.remove();
             if (!share.isDiscarded()) {
                 start(share);

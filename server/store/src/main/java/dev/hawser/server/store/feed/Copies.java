@@ -15,6 +15,7 @@ import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Moves;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -128,9 +129,24 @@ public final class Copies {
     }
 
     private void open(OpenCopy copy) {
+        if (open.size() >= MAX_OPEN) {
+            dropOneAbandoned();
+        }
         if (open.size() < MAX_OPEN) {
             open.put(copy.id, copy);
         }
+    }
+
+    /** A hub does not say when it gives a copy up. But one that has more than it pulls at once has given up those that are silent longest. */
+    private void dropOneAbandoned() {
+        open.values().stream()
+                .filter(copy -> countFor(copy.to) > ToGroup.AskCopy.MOST_AT_ONCE)
+                .min(Comparator.comparingLong(copy -> copy.askedAtMicros))
+                .ifPresent(copy -> asked.remove(open.remove(copy.id)));
+    }
+
+    private long countFor(Mailbox receiver) {
+        return open.values().stream().filter(copy -> copy.to.equals(receiver)).count();
     }
 
     private Iterator<byte[]> chunksOf(Moves.Pass pass) {
