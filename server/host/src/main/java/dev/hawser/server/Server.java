@@ -388,7 +388,7 @@ public final class Server {
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
-            keepingUp.tick(replicas.statuses());
+            keepingUp.tick(replicas.statuses(), catalog.clusterVersion());
         }
         if (gateway != null) {
             gateway.hear(catalog.gatewayLoads());

@@ -58,6 +58,8 @@ record ServerMailbox(
 
         } else if (message instanceof ToServer.AskCommitted ask) {
             keepingUp.onAsk(from, ask);
+        } else if (message instanceof ToServer.AskFollower ask) {
+            keepingUp.onAsk(from, ask);
         } else if (message instanceof ToServer.Committed committed) {
             keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {

@@ -209,6 +209,17 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Asks a server whether it still follows the sender in a group. If so, it answers with {@code Committed}. */
+    record AskFollower(long request, int group) implements ToServer {
+        /** The first version of the cluster that has it. */
+        public static final int SINCE = 9;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(200).writeVarint(request).writeVarint(group);
+        }
+    }
+
     /** Answers {@code AskCommitted}, for one group. */
     record Committed(long request, int group, long index) implements ToServer {
         @Override
@@ -421,6 +432,7 @@ public sealed interface ToServer extends Message {
             case 90 -> new Ping(in.readLong(), in.readVarint());
             case 91 -> new Pong(in.readLong());
             case 52 -> new AskCommitted(in.readVarint());
+            case 200 -> new AskFollower(in.readVarint(), in.readInt());
             case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
             case 55 -> new AskRemembered(in.readLong());
             case 58 -> new DirectoryLost();

@@ -5,6 +5,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.ToServer;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,7 +54,7 @@ public final class KeepingUp {
 
     /** Takes the replicas' statuses by group, at each of the server's ticks. */
     @SuppressWarnings("ReferenceEquality") // A replica whose loop runs makes a new status at each of its ticks.
-    public void tick(Map<Integer, ReplicaStatus> latest) {
+    public void tick(Map<Integer, ReplicaStatus> latest, int clusterVersion) {
         // The groups go on while this server is paused, so the ticks that it has missed count too.
         long nowMicros = control.loop().nowMicros();
         long last = tick;
@@ -75,7 +76,10 @@ public final class KeepingUp {
             }
             if (status.leader() == courier.self()) {
                 if (status != earlier.get(group)) {
-                    onLeading(proof, status.term());
+                    onLeading(proof, status);
+                    if (proof.doubts > 0 && clusterVersion >= ToServer.AskFollower.SINCE) {
+                        askFollowers(group, status);
+                    }
                 }
             } else if (status.leader() != 0 && asks) {
                 leaders.add(status.leader());
@@ -84,12 +88,36 @@ public final class KeepingUp {
         leaders.forEach(leader -> courier.send(Mailbox.ofServer(leader), new ToServer.AskCommitted(tick)));
     }
 
-    /** A leader that wakes may not know yet that it has been deposed. It is believed again once it has had the time to find out. */
-    private void onLeading(Proof proof, int term) {
-        if (proof.tick >= oldestThatCounts() || term != proof.ledTerm || ++proof.doubts > ServerSettings.STALL_TICKS) {
+    /**
+     * A leader that wakes may not know yet that it has been deposed, unless it is the only voter. It is believed again once a follower has
+     * answered it, or it has had the time to find out.
+     */
+    private void onLeading(Proof proof, ReplicaStatus status) {
+        boolean isAlone = status.electors().equals(List.of(courier.self()))
+                && status.voters().equals(status.electors());
+        if (isAlone
+                || proof.tick >= oldestThatCounts()
+                || status.term() != proof.ledTerm
+                || ++proof.doubts > ServerSettings.STALL_TICKS) {
             proof.tick = tick;
-            proof.ledTerm = term;
+            proof.ledTerm = status.term();
             proof.doubts = 0;
+        }
+    }
+
+    private void askFollowers(int group, ReplicaStatus status) {
+        status.voters().stream()
+                .filter(voter -> voter != courier.self())
+                .forEach(voter -> courier.send(Mailbox.ofServer(voter), new ToServer.AskFollower(tick, group)));
+    }
+
+    /** A follower that does not keep up may have slept through the same election. */
+    public void onAsk(int from, ToServer.AskFollower ask) {
+        ReplicaStatus status = statuses.get(ask.group());
+        if (status != null && status.leader() == from && keepsUp(ask.group())) {
+            courier.send(
+                    Mailbox.ofServer(from),
+                    new ToServer.Committed(ask.request(), ask.group(), status.committedIndex()));
         }
     }
 

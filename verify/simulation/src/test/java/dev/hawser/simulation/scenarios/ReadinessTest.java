@@ -7,6 +7,7 @@ import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.server.admin.Order;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -141,6 +142,19 @@ class ReadinessTest {
         assertThat(sleeper.isReady()).isFalse();
         mend.run();
         story.cluster.await(sleeper::isReady, Micros.ofSeconds(5), () -> sleeper + " is ready");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aLeaderWhoseClockLeapsIsReadyAgainWithinASecond(int replicas) {
+        var story = new Scenario(Shape.plain(replicas, replicas, 2).withGatewaysOnStores());
+        story.connect();
+        SimulatedServer leader = story.leaderOf("share0");
+
+        story.cluster.jumpClock(leader.process(), Micros.ofSeconds(30));
+        story.passMillis(1_000);
+
+        assertThat(leader.isReady()).isTrue();
     }
 
     private static void wipeAndDemandThatReadyMeansCaughtUp(Operator operator, int id, int group) {
