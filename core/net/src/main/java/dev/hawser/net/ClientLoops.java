@@ -1,5 +1,7 @@
 package dev.hawser.net;
 
+import dev.hawser.net.channel.Sockets;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -59,8 +61,17 @@ public final class ClientLoops {
     public static void awaitEndIfUnused() throws InterruptedException {
         List<Thread> threads = threadsOfNobody();
         long untilNanos = System.nanoTime() + END_WAIT_NANOS;
-        for (Thread thread : threads.contains(Thread.currentThread()) ? List.<Thread>of() : threads) {
+        if (threads.isEmpty() || threads.contains(Thread.currentThread())) {
+            return;
+        }
+        for (Thread thread : threads) {
             TimeUnit.NANOSECONDS.timedJoin(thread, untilNanos - System.nanoTime());
+        }
+        if (!Sockets.HAS_IO_HANDLERS) {
+            // Netty 4.1 starts a thread at a loop's end, which lives for a second, and for ever if its class loader
+            // stops meanwhile.
+            GlobalEventExecutor.INSTANCE.execute(() -> {});
+            GlobalEventExecutor.INSTANCE.awaitInactivity(2, TimeUnit.SECONDS);
         }
     }
 

@@ -65,10 +65,10 @@ public final class Sockets {
             InetSocketAddress address,
             int timeoutMillis,
             Consumer<ChannelPipeline> addHandlers) {
-        ChannelFuture connecting = new Bootstrap()
+        Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .channelFactory(sockets)
-                .resolver(BackgroundResolver.GROUP)
+                .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
                 .handler(new ChannelInitializer<>() {
@@ -76,19 +76,29 @@ public final class Sockets {
                     protected void initChannel(Channel channel) {
                         addHandlers.accept(channel.pipeline());
                     }
-                })
-                .connect(address);
+                });
         // With no file descriptor left, Netty's own future answers on another thread, and its channel throws if closed.
         Promise<Channel> connected = loop.newPromise();
-        connecting.addListener(result -> {
-            if (result.isSuccess()) {
-                connected.setSuccess(connecting.channel());
-            } else {
-                BackgroundResolver.onFailure(address);
-                connected.setFailure(result.cause());
-            }
+        Consumer<Throwable> fail = cause -> {
+            BackgroundResolver.onFailure(address);
+            connected.setFailure(cause);
+        };
+        Future<InetSocketAddress> resolving = new BackgroundResolver(loop).resolve(address);
+        whenDone(resolving, fail, () -> {
+            ChannelFuture connecting = bootstrap.connect(resolving.getNow());
+            whenDone(connecting, fail, () -> connected.setSuccess(connecting.channel()));
         });
         return connected;
+    }
+
+    private static void whenDone(Future<?> step, Consumer<Throwable> onFailure, Runnable onSuccess) {
+        step.addListener(result -> {
+            if (result.isSuccess()) {
+                onSuccess.run();
+            } else {
+                onFailure.accept(result.cause());
+            }
+        });
     }
 
     /**
