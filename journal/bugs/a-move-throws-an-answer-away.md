@@ -1,6 +1,6 @@
 # A move to another gateway threw away an answer that was on its way
 
-Reports: none. Harm: broken promise. State: partly fixed.
+Reports: K30. Harm: broken promise. State: partly fixed.
 
 **Found by** the simulation, when another change drew one more random number. A tester of the first fix found the second cause.
 
@@ -30,9 +30,10 @@ In the simulation, calls with a deadline of two round trips now all commit in vi
 Before a planned stop, its calls wait about a round trip longer. A few calls are refused that would just have committed.
 
 **Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
+`AnswerDuringAMoveTest.norDoesItWhileAnotherShareOfTheProcessIsUnavailable` shows what is left, and is expected to fail.
 
 **Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.
 
 Another tester read the later changes, and ran both clients beside those with the first fix alone, with a round trip of 80 ms. Through 9 planned stops on four cores, all 13,031 calls committed, with deadlines of 600 and 1,500 ms. Two runs with 15 stops on two saturated cores left many calls refused or unknown in old and new clients, also outside the stops, so they show no gain. In one, the new TypeScript client had 78 unknown at 1,500 ms against 13, and in the other 168 against 147. Every counter matched in all three.
 
-**For users.** A process that must move to another gateway while it is opening or closing a share, or has an unavailable one or over 2,048, sends nothing for a moment. A transaction whose deadline is only a few round trips may then be refused, or get an unknown outcome, which resolves as usual.
+**For users.** A call whose deadline is only a few round trips can fail if its process changes gateways while it is opening a share, has an unavailable one, or has over 2,048.

@@ -1,6 +1,6 @@
 # Refusals go on after an outage or an overload has ended
 
-Reports: K34. Harm: broken promise. State: partly fixed.
+Reports: K34, later K29. Harm: broken promise. State: partly fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -42,4 +42,6 @@ and `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` passes. A true ove
 **What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. Those that wait over a second between tries may need several. If such waits are also random, and their tries alone exceed the capacity, they count as an overload for as long as that lasts. Nothing in their arrivals tells them from an overload.
 In `norAreCallersThatTryAgainALittleLater` each process has few calls. It passes with 32 of 32 other seeds, and did so before the rule for random waits too. In eight of those we counted: the refusals ended after 2, 2, 4, 5, 5, 6, 6 and 6 s.
 
-**For users.** After an overload of hot keys, callers that repeat each refused call can still be refused for 6.5 s, and longer if they wait over a second between tries. The cluster works at full speed meanwhile.
+`WaitForecastTest.soAreCallersThatWaitOverASecond` shows what is left, and is expected to fail.
+
+**For users.** After an overload of hot keys, callers that repeat each refused call can still be refused for 6.5 s, and longer if they wait over a second between tries.

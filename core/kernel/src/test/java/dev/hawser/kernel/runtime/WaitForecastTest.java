@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A queue that can serve 10 calls in each step of 10 ms, whose callers have a deadline of 10 s. */
 class WaitForecastTest {
@@ -122,6 +123,13 @@ class WaitForecastTest {
                     10);
         }
         assertThat(refused).isZero();
+    }
+
+    /** The callers are a fixed number, and the queue would serve them all within half of their deadline. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
+    void soAreCallersThatWaitOverASecond() {
+        callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause(120);
     }
 
     @Test

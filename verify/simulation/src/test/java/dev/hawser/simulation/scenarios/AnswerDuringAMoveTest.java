@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -76,6 +77,14 @@ class AnswerDuringAMoveTest {
 
     @Test
     void aPlannedStopFailsNoCallWhoseDeadlineIsShorterThanAMove() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
+    void norDoesItWhileAnotherShareOfTheProcessIsUnavailable() {
+        story.cluster.silenceGroup(story.stage.groupOf("share1"));
+
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
     }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A crowd rewrites one object, and so do some writers that are slow or far away. */
 @SuppressWarnings("NullAway.Init") // Each story begins with a cast of its own.
@@ -202,6 +203,21 @@ class SlowHolderTest {
                 .hasSizeGreaterThan(slow.commits())
                 .allMatch(outcome ->
                         outcome instanceof Outcome.Aborted<?> aborted && aborted.reason() == AbortReason.CONFLICT);
+    }
+
+    /** Their turns together take 7 s. It is the rests between those that take them past their deadline. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-long-round-outlasts-the-deadline.md", withExceptions = AssertionError.class)
+    void noDistantWriterRunsOutOfTimeWhileNearOnesPassAgainAndAgain() {
+        begin(4, 12);
+        crowd.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(3)));
+        slow.all.forEach(writer -> story.cluster.links().lengthen(writer.client.name(), Micros.ofMillis(300)));
+        story.passMillis(3_000);
+
+        slow.all.forEach(this::keepTrying);
+        story.passMillis(11_000);
+
+        assertThat(failures).isEmpty();
     }
 
     @Test

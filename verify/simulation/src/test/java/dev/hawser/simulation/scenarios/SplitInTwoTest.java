@@ -8,9 +8,11 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Direction;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The servers split in two, and each side has a group. The processes reach both sides, but were given only gateways of the first. */
 class SplitInTwoTest {
@@ -40,5 +42,44 @@ class SplitInTwoTest {
         assertThat(opening).isCompleted();
         story.passMillis(30_000);
         assertThat(planner.hawser().snapshot().unavailableShares()).containsExactly("share1");
+    }
+
+    @Test
+    void aProcessMovesToAGatewayThatReachesBothOfItsShares() {
+        SimulatedClient planner = cutGatewayFromTheSecondGroup(story.shares);
+
+        story.passMillis(8_000);
+
+        assertThat(planner.hawser().state()).isEqualTo(ConnectionState.CONNECTED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-process-does-not-move-for-an-open.md",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatIsOnlyTryingToOpenTheSecond() {
+        SimulatedClient planner = cutGatewayFromTheSecondGroup(List.of("share0"));
+
+        var opening = planner.open(List.of("share1"));
+        story.passMillis(10_000);
+
+        assertThat(opening).isCompleted();
+    }
+
+    /** Returns a process whose gateway has no way to that group, not even by another server. Another gateway still reaches both. */
+    private SimulatedClient cutGatewayFromTheSecondGroup(List<String> shares) {
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        story.connect();
+        SimulatedClient client = story.cluster.connect(story.cluster.newClient(0, List.of(gateway)), shares);
+        SimulatedServer bridge = story.cluster.addServer(false, true);
+        bridge.start();
+        story.passMillis(3_000);
+
+        String farStore = story.leaderOf("share1").host();
+        story.cluster.network().partition(gateway.host()::equals, Set.of(farStore, bridge.host())::contains);
+        story.cluster.network().partition(story.leaderOf("share0").host()::equals, farStore::equals);
+        return client;
     }
 }

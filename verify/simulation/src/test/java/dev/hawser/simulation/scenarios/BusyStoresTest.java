@@ -1,0 +1,68 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Twenty processes together start 800 calls a second on many keys, whatever happens. All stores are equally short of processor time. */
+class BusyStoresTest {
+    private final Scenario story = new Scenario(3, 3, 1);
+    private final Writers crowd = new Writers(story, 20);
+    private final Dice dice = new Dice(1);
+    private final List<Outcome<?>> outcomes = new ArrayList<>();
+
+    @Test
+    void aFrozenLeaderFailsNoCallThoughTheStoresAreNearTheirLimit() {
+        offerWithLag(8_000);
+        story.passMillis(5_000);
+
+        story.leaderOf("share0").process().pause(Micros.ofSeconds(60));
+        story.passMillis(12_000);
+
+        assertThat(outcomes).hasSizeGreaterThan(10_000).allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/overloaded-stores-leave-outcomes-unknown.md",
+            withExceptions = AssertionError.class)
+    void anOverloadEndsInRefusalsAndLeavesNoOutcomeUnknown() {
+        offerWithLag(25_000);
+
+        story.passMillis(20_000);
+
+        assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
+                .isZero();
+    }
+
+    @Test
+    void afterAnOverloadCallsPassWithinSecondsWhileTheLoadGoesOn() {
+        offerWithLag(25_000);
+        story.passMillis(20_000);
+        assertThat(outcomes).anyMatch(Outcome.Refused.class::isInstance);
+
+        story.cluster.stores().forEach(store -> store.process().stopStarving());
+        story.passMillis(5_000);
+        outcomes.clear();
+        story.passMillis(3_000);
+
+        assertThat(outcomes).hasSizeGreaterThan(2_000).allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    private void offerWithLag(int lagMicros) {
+        story.cluster.stores().forEach(store -> store.process().starve(lagMicros));
+        crowd.all.forEach(writer -> writer.client.loop().every(Micros.ofMillis(25), () -> {
+            String key = "key" + dice.between(1, 5_000);
+            var unused = writer.client
+                    .hawser()
+                    .runAsync(tx -> writer.rewrite(tx, "share0", key))
+                    .thenAccept(outcomes::add);
+        }));
+    }
+}
