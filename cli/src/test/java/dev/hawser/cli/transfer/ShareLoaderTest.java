@@ -265,7 +265,6 @@ class ShareLoaderTest {
                 } else if (!arrives.test(transactions++)) {
                     return CompletableFuture.failedFuture(new IllegalStateException("killed"));
                 }
-                loading.open(share.name()).close();
                 sent.add((CompletableFuture<?>) method.invoke(loading, arguments));
                 return sent.get(sent.size() - 1);
             } catch (InvocationTargetException failed) {
