@@ -1,6 +1,6 @@
 # A restore forgets all revocations
 
-Reports: K15. Harm: security hole. State: fixed.
+Reports: K15. Harm: security. State: fixed.
 
 **Found by** reading the documents, which told operators to revoke again.
 

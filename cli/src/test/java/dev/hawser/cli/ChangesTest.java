@@ -98,9 +98,17 @@ class ChangesTest {
         resumed.addAll(List.of("--after", position));
         assertThat(new ProcessBuilder(resumed).start().waitFor()).isZero();
 
-        Path file = folder.resolve("lines");
-        assertThat(command.redirectOutput(file.toFile()).start().waitFor()).isZero();
-        assertThat(Files.readString(file)).contains("second").hasLineCount(1);
+        Path file = Files.writeString(folder.resolve("lines"), "{\"cut short");
+        assertThat(command.redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()))
+                        .start()
+                        .waitFor())
+                .isZero();
+        assertThat(Files.readAllLines(file))
+                .hasSize(2)
+                .last()
+                .asString()
+                .startsWith("{\"position")
+                .contains("second");
         assertThat(changes("billing", "pipe").succeeded()).isEmpty();
     }
 

@@ -76,7 +76,9 @@ public final class ChangesCommand extends PrintingCommand {
                 feed.seek(after);
             }
             boolean acknowledges = !(out() instanceof StandardOutput output) || output.isFile();
-            if (!acknowledges && after != null) {
+            if (acknowledges && out() instanceof StandardOutput file) {
+                file.beginOnAFreshLine();
+            } else if (!acknowledges && after != null) {
                 feed.acknowledge(after);
             } else if (!acknowledges) {
                 err().println(

@@ -36,9 +36,11 @@ record Reach(Control control, Survey survey, long version, Predicate<GroupReport
             List<SurveyedGroup> groups = layout.groups().stream()
                     .filter(group -> group.number() != Directory.GROUP && !layout.isRetired(group.number()))
                     .map(group -> new SurveyedGroup(group, replies))
-                    .filter(group -> group.leadersReport().filter(obeys).isEmpty())
+                    .filter(group -> group.leadersReport().filter(obeys).isEmpty() || mayElectWithout(group, replies))
                     .toList();
-            if (groups.stream().allMatch(group -> group.leader() == 0 && gateways.isEmpty())) {
+            if (groups.stream()
+                    .allMatch(group ->
+                            gateways.isEmpty() && group.leadersReport().stream().allMatch(obeys))) {
                 answer.accept(done);
             } else if (control.loop().nowMicros() < deadlineMicros) {
                 control.loop()
@@ -56,6 +58,14 @@ record Reach(Control control, Survey survey, long version, Predicate<GroupReport
             }
         });
         survey.gather(layout, judge.on(control.loop()));
+    }
+
+    /** A leader may have lost its majority without knowing it yet. */
+    private boolean mayElectWithout(SurveyedGroup group, Map<Integer, Survey.Reply> replies) {
+        return group.entry.holders().stream()
+                        .filter(server -> !hasOrder(server, replies))
+                        .count()
+                > group.entry.wanted().size() / 2;
     }
 
     private boolean hasOrder(int server, Map<Integer, Survey.Reply> replies) {

@@ -10,6 +10,9 @@ import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -19,6 +22,7 @@ import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -234,6 +238,37 @@ class LeaseTest {
         assertThat(holder.commit(holder.lease::isHeld)).isTrue();
         assertThat(story.await(stranger.hawser().runAsync(tx -> remote.put(tx, "QC2", remote.require(tx, "QC1")))))
                 .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGatewayWithoutKeysForTokensDoesNotEndIt() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+        var hasKeys = new AtomicBoolean();
+
+        story.gateway().kill();
+        story.gateway().secure(new Authenticator() {
+            @Override
+            public void authenticate(String token, Authenticator.Answer answer) {
+                if (hasKeys.get()) {
+                    answer.accept(Identity.UNRESTRICTED);
+                } else {
+                    answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "no keys"));
+                }
+            }
+
+            @Override
+            public boolean canAcceptAnyToken() {
+                return hasKeys.get();
+            }
+        });
+        story.gateway().start();
+        story.passMillis(30_000);
+        hasKeys.set(true);
+        story.passMillis(15_000);
+
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
     }
 
     @ParameterizedTest

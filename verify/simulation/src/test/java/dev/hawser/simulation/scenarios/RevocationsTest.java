@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.gateway.access.Identity;
@@ -15,6 +16,8 @@ import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -93,6 +96,28 @@ class RevocationsTest {
     }
 
     @Test
+    void norOnTheWordOfALeaderThatHasJustLostItsMajority() {
+        var large = new Scenario(3, 6, 2);
+        SimulatedServer far = large.cluster.addServer(false, true);
+        far.start();
+        large.cluster.awaitReady();
+        SimulatedClient admin = large.cluster.newClient(0, List.of(large.gateway()));
+        large.cluster.network().partition(admin.process().host()::equals, far.host()::equals);
+        large.cluster.connect(admin, List.of(SHARE));
+        ClusterStatus.GroupStatus group = large.cluster.status().groups().get(2);
+        Set<String> side = Stream.concat(
+                        Stream.of(far.id()), group.wanted().stream().filter(id -> id != group.leader()))
+                .map(id -> large.cluster.server(id).host())
+                .collect(Collectors.toSet());
+
+        large.cluster.network().partition(side::contains, host -> !side.contains(host));
+        CompletableFuture<String> revoked = revokeBy(admin).exceptionally(Throwable::getMessage);
+
+        assertThat(large.cluster.await(revoked, Micros.ofSeconds(15), "the order ends"))
+                .contains("gateways [" + far.id() + "] and groups [2]");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "journal/bugs/a-cut-off-gateway-serves-a-revoked-token.md",
             withExceptions = AssertionError.class)
@@ -138,6 +163,10 @@ class RevocationsTest {
     }
 
     private CompletableFuture<String> revoke() {
+        return revokeBy(operator);
+    }
+
+    private static CompletableFuture<String> revokeBy(SimulatedClient operator) {
         var revocation = new Revocation(Revocation.Kind.SUBJECT, "ann", Revocation.FOREVER, Revocation.FOREVER);
         return operator.hawser().adminAsync("revoke", Json.write(revocation));
     }

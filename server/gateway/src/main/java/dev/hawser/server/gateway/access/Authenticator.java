@@ -20,6 +20,11 @@ public interface Authenticator {
         authenticate(token, answer);
     }
 
+    /** Tells whether it has any key to check tokens with. */
+    default boolean canAcceptAnyToken() {
+        return true;
+    }
+
     /** Takes the result of a check. */
     interface Answer {
         void accept(Identity identity);

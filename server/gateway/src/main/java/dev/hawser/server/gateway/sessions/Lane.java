@@ -247,7 +247,9 @@ public final class Lane {
             connection.tick(tickMicros);
         }
         showProcessesTheWayOut();
-        paths.leaseHolders().setListening(services.reception().whyClosed() == null);
+        paths.leaseHolders()
+                .setListening(services.reception().whyClosed() == null
+                        && services.authenticator().canAcceptAnyToken());
         if (services.reception().isDraining()) {
             drain();
         }

@@ -172,6 +172,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         return SignedJWT.parse(token);
     }
 
+    @Override
     public boolean canAcceptAnyToken() {
         return keys.canAcceptAnyToken();
     }
