@@ -101,6 +101,10 @@ public record HistoryRecord(HistoryPosition position, Slice bytes, int stampStar
         return new Stamp(in.readSigned(), in.readString(), in.readString());
     }
 
+    public long timeOfDayMicros() {
+        return new ByteReader(bytes.array(), stampStart, changesStart - stampStart).readSigned();
+    }
+
     public Changes changes() {
         return new Changes(bytes.array(), changesStart, bytes.offset() + bytes.length());
     }

@@ -19,11 +19,13 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
@@ -169,6 +171,31 @@ class WholeHistoryTest extends FeedStory {
                             ? commit.time() > found.laterAfter()
                             : commit.time() <= found.time());
         }
+    }
+
+    @Test
+    void aCommitAcrossGroupsIsNotDatedAfterTheOutageThatPutsOffItsDecision() {
+        story = new Scenario(3, 3, 2);
+        SimulatedClient client = withTrueClock(story.connect());
+        story.passMillis(1_000);
+        Instant before = now(client);
+        Runnable thaw = Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.Ballot || message instanceof ToGroup.Detour);
+        var move = client.hawser()
+                .runAsync(tx -> story.shares.forEach(
+                        share -> client.share(share).counter("moves").add(tx, 1)));
+        story.passMillis(100);
+        Instant voted = now(client);
+        story.passMillis(1_500);
+        write(story.connect("share0"), 1, 10);
+        thaw.run();
+        story.await(move);
+
+        List<FeedCommit> commits = readAll(open(client, "billing"));
+        assertThat(commits.get(0).changes()).hasSize(2);
+        assertThat(commits.get(0).timeOfDay()).isBetween(before, voted);
+        assertThat(timeAt(client, voted))
+                .isBetween(commits.get(0).time(), commits.get(1).time() - 1);
     }
 
     @Test

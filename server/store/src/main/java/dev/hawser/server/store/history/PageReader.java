@@ -76,7 +76,7 @@ final class PageReader {
                             && !summary.lowest().isAfter(through);
                 },
                 (segment, extent) -> {
-                    for (HistoryRecord record : recordsIn(segment, extent)) {
+                    for (HistoryRecord record : segment.records(extent)) {
                         noteIfBefore(record.position());
                         if (isInPage(record.position())) {
                             records.add(record);
@@ -153,7 +153,7 @@ final class PageReader {
         long from = boundary(true);
         long to = boundary(false);
         visit(summary -> summary.through() > from && summary.after() < to, (segment, extent) -> {
-            for (HistoryRecord record : recordsIn(segment, extent)) {
+            for (HistoryRecord record : segment.records(extent)) {
                 forEachAdd(record, (key, next) -> {
                     Adds adds = counters.get(key);
                     if (adds != null) {
@@ -212,11 +212,5 @@ final class PageReader {
                 }
             }
         }
-    }
-
-    private static List<HistoryRecord> recordsIn(Segment segment, Segment.Extent extent) throws IOException {
-        List<HistoryRecord> all = new ArrayList<>();
-        segment.read(extent).forEach(block -> all.addAll(HistoryRecord.readAll(block.records())));
-        return all;
     }
 }

@@ -68,6 +68,7 @@ public final class Recorder implements ChangeQueue.Observer {
 
     private HistoryPosition position = HistoryPosition.START;
     private Slice author = NO_AUTHOR;
+    private long stampMicros;
 
     /** Where the open record starts, or -1. A commit gets a record only with its first change. */
     private int recordStart = -1;
@@ -102,9 +103,10 @@ public final class Recorder implements ChangeQueue.Observer {
         timeOfDayMicros = batchTimeOfDayMicros;
     }
 
-    /** Takes the commit's true time, even if it was parked. Its changes follow. */
-    public void beginCommit(long time, TxId id, Author by) {
+    /** Takes the commit's true time, even if it was parked, and a time of day that counts if it is before the batch's. Its changes follow. */
+    public void beginCommit(long time, TxId id, Author by, long votedAtMicros) {
         beginCommit(time, id, encode(by));
+        stampMicros = Math.min(stampMicros, votedAtMicros);
     }
 
     private static Slice encode(Author author) {
@@ -117,6 +119,7 @@ public final class Recorder implements ChangeQueue.Observer {
         endRecord();
         position = new HistoryPosition(time, id, (long) group << PART_BITS);
         author = by;
+        stampMicros = timeOfDayMicros;
     }
 
     /** Takes a commit whose changes will come by way of {@link #beforeChange}. */
@@ -152,7 +155,7 @@ public final class Recorder implements ChangeQueue.Observer {
 
     public void onShareDeleted(int share, long time) {
         if (sink != null) {
-            beginCommit(time, NO_ID, Author.UNKNOWN);
+            beginCommit(time, NO_ID, NO_AUTHOR);
             beginRecord();
             HistoryRecord.addChange(out, share, new Change.Delete(Key.EMPTY), null);
         }
@@ -188,7 +191,7 @@ public final class Recorder implements ChangeQueue.Observer {
             recordStart = out.size();
             lowest = lowest.min(position);
             highest = highest.max(position);
-            HistoryRecord.begin(out, position, timeOfDayMicros, author);
+            HistoryRecord.begin(out, position, stampMicros, author);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.replication.world.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,8 +34,8 @@ final class Segment {
 
     /** Some blocks that are read together. */
     record Extent(int offset, int length, Summary summary, TimesOfDay times) {
-        Extent(int offset, int length, Summary block) {
-            this(offset, length, block, TimesOfDay.ofBlock(block));
+        Extent(int offset, int length, Block block) {
+            this(offset, length, block.summary(), TimesOfDay.of(block));
         }
     }
 
@@ -154,7 +155,7 @@ final class Segment {
         for (Block block : blocks) {
             int start = room.size();
             block.write(room);
-            added.add(new Extent(bytes + start, room.size() - start, block.summary()));
+            added.add(new Extent(bytes + start, room.size() - start, block));
         }
         try (Disk.File file = disk.open(name)) {
             file.write(bytes, ByteBuffer.wrap(room.array(), 0, room.size()));
@@ -281,6 +282,12 @@ final class Segment {
         }
     }
 
+    List<HistoryRecord> records(Extent extent) throws IOException {
+        List<HistoryRecord> all = new ArrayList<>();
+        read(extent).forEach(block -> all.addAll(HistoryRecord.readAll(block.records())));
+        return all;
+    }
+
     private static byte[] read(Disk.File file, int offset, int length) throws IOException {
         byte[] content = new byte[length];
         file.read(offset, ByteBuffer.wrap(content));
@@ -309,9 +316,10 @@ final class Segment {
         try {
             while (in.hasMore()) {
                 int start = in.position();
-                Summary next = Block.read(in, piece).summary();
+                Block next = Block.read(in, piece);
                 if (!found.isEmpty()
-                        && next.after() != found.get(found.size() - 1).summary.through()) {
+                        && next.summary().after()
+                                != found.get(found.size() - 1).summary.through()) {
                     return;
                 }
                 extend(found, new Extent(endOf(found), in.position() - start, next));

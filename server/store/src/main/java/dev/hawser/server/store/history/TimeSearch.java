@@ -2,16 +2,21 @@ package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a time of day in a group's history. Clocks can go back, so commits that were stamped by then may follow some that were stamped
+ * Finds a time of day in a group's history. Clocks can go back, and a commit across groups is recorded only with its decision. So commits that were stamped by then may follow some that were stamped
  * later. It finds both the last of the former and the first of the latter.
  */
 record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
@@ -28,7 +33,7 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
             if (laterBatch == null && next < last) {
                 break;
             }
-            long time = Math.max(timeBefore(laterBatch, run), lastCommitBy(run.segments()));
+            long time = withAllStampedByThen(timeBefore(laterBatch, run), run);
             if (time > 0) {
                 return reaching(time, firstLaterCommit(run.segments()));
             }
@@ -58,42 +63,65 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
     private @Nullable Summary firstLaterBatch(List<Segment> segments) throws IOException {
         Predicate<Summary> isLater = summary -> isLater(summary.timeOfDayMicros());
         for (Segment segment : segments) {
-            if (isLater.test(segment.summary())) {
-                return block(segment, true, extent -> isLater.test(extent.summary()), isLater);
+            for (Segment.Extent extent :
+                    isLater.test(segment.summary()) ? segment.extents() : List.<Segment.Extent>of()) {
+                if (isLater.test(extent.summary())) {
+                    return segment.read(extent).stream()
+                            .map(Block::summary)
+                            .filter(isLater)
+                            .findFirst()
+                            .orElseThrow();
+                }
             }
         }
         return null;
     }
 
-    private @Nullable Summary firstLaterCommit(List<Segment> segments) throws IOException {
-        return commits(segments, true, times -> isLater(times.latestMicros()));
+    private @Nullable HistoryPosition firstLaterCommit(List<Segment> segments) throws IOException {
+        HistoryPosition found = furthest(segments, false, HistoryPosition.END, times -> isLater(times.latestMicros()));
+        return found.equals(HistoryPosition.END) ? null : found;
     }
 
-    /** Returns a time that has all commits with a stamp up to the moment, or 0 if there is none. */
-    private long lastCommitBy(List<Segment> segments) throws IOException {
-        Summary block = commits(segments, false, times -> !isLater(times.earliestMicros()));
-        return block == null ? 0 : block.endTime();
+    /** Raises a time to that of the run's last commit with a stamp up to the moment. */
+    private long withAllStampedByThen(long time, GroupHistory.Run run) throws IOException {
+        HistoryPosition bound = HistoryPosition.after(Math.max(time, run.startTime()));
+        HistoryPosition found = furthest(run.segments(), true, bound, times -> !isLater(times.earliestMicros()));
+        return found.equals(bound) ? time : found.time();
     }
 
     private boolean isLater(long timeOfDayMicros) {
         return timeOfDayMicros > find.timeOfDayMicros();
     }
 
-    /** Returns the first or the last block of commits whose stamp is wanted. */
-    private static @Nullable Summary commits(List<Segment> segments, boolean first, Predicate<TimesOfDay> isWanted)
+    /** Returns the highest or the lowest position among a bound and the records whose stamps are wanted. It reads only where one can be. */
+    private static HistoryPosition furthest(
+            List<Segment> segments, boolean highest, HistoryPosition bound, Predicate<TimesOfDay> isWanted)
             throws IOException {
-        Summary found = null;
-        for (int step = 0; step < segments.size() && found == null; step++) {
-            int index = first ? step : segments.size() - 1 - step;
-            if (isWanted.test(timesOf(segments, index))) {
-                found = block(
-                        segments.get(index),
-                        first,
-                        extent -> isWanted.test(extent.times()),
-                        block -> isWanted.test(TimesOfDay.ofBlock(block)));
+        Comparator<HistoryPosition> order = highest ? Comparator.naturalOrder() : Comparator.reverseOrder();
+        Function<Summary, HistoryPosition> reach = highest ? Summary::highest : Summary::lowest;
+        HistoryPosition found = bound;
+        for (int index : indexes(segments, highest)) {
+            Segment segment = segments.get(index);
+            boolean mayHave =
+                    isWanted.test(timesOf(segments, index)) && order.compare(reach.apply(segment.summary()), found) > 0;
+            List<Segment.Extent> extents = mayHave ? segment.extents() : List.of();
+            for (int place : indexes(extents, highest)) {
+                Segment.Extent extent = extents.get(place);
+                if (isWanted.test(extent.times()) && order.compare(reach.apply(extent.summary()), found) > 0) {
+                    found = segment.records(extent).stream()
+                            .filter(record -> isWanted.test(TimesOfDay.of(record)))
+                            .map(HistoryRecord::position)
+                            .reduce(found, BinaryOperator.maxBy(order));
+                }
             }
         }
         return found;
+    }
+
+    private static int[] indexes(List<?> list, boolean backwards) {
+        return IntStream.range(0, list.size())
+                .map(step -> backwards ? list.size() - 1 - step : step)
+                .toArray();
     }
 
     /** To read all files of an earlier format would take minutes. So one is taken to lie between its last stamp and that of the one before. */
@@ -105,28 +133,12 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
                 segments.get(index).times(), new TimesOfDay(Math.min(own, before), Math.max(own, before)));
     }
 
-    private static @Nullable Summary block(
-            Segment segment, boolean first, Predicate<Segment.Extent> hasOne, Predicate<Summary> isWanted)
-            throws IOException {
-        Segment.Extent extent = segment.extents().stream()
-                .filter(hasOne)
-                .reduce((one, next) -> first ? one : next)
-                .orElse(null);
-        return extent == null
-                ? null
-                : segment.read(extent).stream()
-                        .map(Block::summary)
-                        .filter(isWanted)
-                        .reduce((one, next) -> first ? one : next)
-                        .orElseThrow();
-    }
-
-    private ToHistory reaching(long time, @Nullable Summary firstLater) {
+    private ToHistory reaching(long time, @Nullable HistoryPosition firstLater) {
         return new ToHistory.Page(
                 find.request(),
                 0,
                 history.endTime(),
                 HistoryPage.empty(HistoryPosition.after(time)),
-                firstLater == null ? List.of() : List.of(firstLater.lowest()));
+                firstLater == null ? List.of() : List.of(firstLater));
     }
 }

@@ -2,13 +2,21 @@ package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.HistoryRecord;
 
 /** The earliest and the latest time of day with which some commits were stamped. Clocks can go back, so those need not be the first and the last. */
 record TimesOfDay(long earliestMicros, long latestMicros) {
     static final TimesOfDay NONE = new TimesOfDay(Long.MAX_VALUE, Long.MIN_VALUE);
 
-    static TimesOfDay ofBlock(Summary block) {
-        return block.hasCommits() ? new TimesOfDay(block.timeOfDayMicros(), block.timeOfDayMicros()) : NONE;
+    static TimesOfDay of(HistoryRecord record) {
+        long micros = record.timeOfDayMicros();
+        return new TimesOfDay(micros, micros);
+    }
+
+    static TimesOfDay of(Block block) {
+        return HistoryRecord.readAll(block.records()).stream()
+                .map(TimesOfDay::of)
+                .reduce(NONE, TimesOfDay::plus);
     }
 
     TimesOfDay plus(TimesOfDay other) {

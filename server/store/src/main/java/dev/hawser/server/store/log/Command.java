@@ -106,12 +106,27 @@ public sealed interface Command {
         }
     }
 
-    /** An attempt has passed, and keeps its marks until it is committed or aborted. */
-    record Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author) implements Command {
+    /**
+     * An attempt has passed, and keeps its marks until it is committed or aborted.
+     *
+     * @param timeOfDayMicros that of its batch, by which the history dates the commit. With 0, the commit is dated by its decision
+     */
+    record Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author, long timeOfDayMicros)
+            implements Command {
+        public static final int FIRST_VERSION_WITH_TIME_OF_DAY = 9;
+
+        public Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author) {
+            this(groups, attempt, proposal, author, 0);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            attempt.writeWithDigest(out.writeByte(101).writeInts(groups));
+            attempt.writeWithDigest(
+                    out.writeByte(timeOfDayMicros == 0 ? 101 : 170).writeInts(groups));
             author.write(out.writeVarint(proposal));
+            if (timeOfDayMicros != 0) {
+                out.writeLong(timeOfDayMicros);
+            }
         }
     }
 
@@ -471,6 +486,13 @@ public sealed interface Command {
             case 101 ->
                 new Prepare(
                         in.readList(ByteReader::readInt), Attempt.readWithDigest(in), in.readVarint(), Author.read(in));
+            case 170 ->
+                new Prepare(
+                        in.readList(ByteReader::readInt),
+                        Attempt.readWithDigest(in),
+                        in.readVarint(),
+                        Author.read(in),
+                        in.readLong());
             case 102 -> new Reach(in.readVarint());
             case 140 -> new Return(AttemptId.read(in), Returned.read(in));
             case 141 -> new Commit(AttemptId.read(in), in.readVarint(), Returned.read(in));

@@ -137,7 +137,12 @@ public final class Applier {
             state.returned.add(commit.attempt(), commit.othersReturned());
         }
         if (command instanceof Command.Prepare prepare) {
-            var prepared = new Prepared(prepare.groups(), prepare.attempt(), prepare.proposal(), prepare.author());
+            var prepared = new Prepared(
+                    prepare.groups(),
+                    prepare.attempt(),
+                    prepare.proposal(),
+                    prepare.author(),
+                    prepare.timeOfDayMicros());
             state.ledger.acknowledge(prepare.attempt().id(), prepare.attempt().acknowledgement());
             state.notePartners(prepare.groups());
             state.undecided.add(prepared);

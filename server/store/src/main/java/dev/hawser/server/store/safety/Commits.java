@@ -105,7 +105,7 @@ final class Commits {
         // Even a group that was only read does this, so that whoever overwrites those reads commits later.
         view.last = Math.max(view.last, time);
         if (view instanceof GroupState state) {
-            state.recorder().beginCommit(time, id.id(), prepared.author());
+            state.recorder().beginCommit(time, id.id(), prepared.author(), prepared.votedAtMicros(time));
         }
         Attempt attempt = prepared.attempt();
         publish(attempt, prepared.isParked() ? ++view.last : time, (part, entry) -> {

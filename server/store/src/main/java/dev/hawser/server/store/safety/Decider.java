@@ -127,10 +127,16 @@ public final class Decider {
         private long itemBytes;
         private int fedBytes;
         private int deletes;
+        private long votesDateMicros;
 
         private Draft(Effort effort, long earliestProposal) {
             rules = new Rules(decided, effort, earliestProposal);
             plainValidator = new PlainValidator(decided, effort);
+        }
+
+        /** See {@link Command.Prepare#timeOfDayMicros}. */
+        public void dateVotes(long timeOfDayMicros) {
+            votesDateMicros = timeOfDayMicros;
         }
 
         /** Denies the attempts that would grow the data. */
@@ -261,9 +267,10 @@ public final class Decider {
             if (vote instanceof Vote.Committed committed) {
                 commit(command, committed.time(), isClear);
             } else if (vote instanceof Vote.Yes yes) {
-                decided.undecided.add(new Prepared(command.groups(), attempt, yes.proposal(), command.author()));
+                decided.undecided.add(
+                        new Prepared(command.groups(), attempt, yes.proposal(), command.author(), votesDateMicros));
                 decided.noteVote(id);
-                log(new Command.Prepare(command.groups(), attempt, yes.proposal(), command.author()));
+                log(new Command.Prepare(command.groups(), attempt, yes.proposal(), command.author(), votesDateMicros));
             } else if (vote instanceof Vote.No no && needsRecord(command, no.denial())) {
                 decided.noteVote(id);
                 log(new Command.Deny(attempt, Denial.of(no.denial().reason())));

@@ -26,6 +26,7 @@ public final class Prepared {
     private final Attempt attempt;
     private final long proposal;
     private final Author author;
+    private final long timeOfDayMicros;
     private final boolean writes;
     private long earliestTime;
     private boolean parked;
@@ -35,7 +36,8 @@ public final class Prepared {
 
     private @Nullable Stakes stakes;
 
-    Prepared(List<Integer> groups, Attempt attempt, long proposal, Author author) {
+    Prepared(List<Integer> groups, Attempt attempt, long proposal, Author author, long timeOfDayMicros) {
+        this.timeOfDayMicros = timeOfDayMicros;
         this.author = author;
         this.groups = groups;
         this.attempt = attempt;
@@ -47,7 +49,7 @@ public final class Prepared {
     }
 
     Prepared copy() {
-        var copy = new Prepared(groups, attempt, proposal, author);
+        var copy = new Prepared(groups, attempt, proposal, author, timeOfDayMicros);
         copy.earliestTime = earliestTime;
         copy.parked = parked;
         return copy;
@@ -88,6 +90,14 @@ public final class Prepared {
 
     public Author author() {
         return author;
+    }
+
+    /**
+     * Returns the time of day at which the last participant voted, as far as the commit's time tells, or the highest of all if that is
+     * unknown. The commit may be confirmed from then on, however much later its decision is logged.
+     */
+    long votedAtMicros(long commitTime) {
+        return timeOfDayMicros == 0 ? Long.MAX_VALUE : timeOfDayMicros + (commitTime - proposal);
     }
 
     public long proposal() {
@@ -162,6 +172,9 @@ public final class Prepared {
             attempt.writeWithDigest(out.writeInts(groups));
             out.writeVarint(proposal).writeVarint(earliestNow).writeBoolean(parkedNow);
             author.write(out);
+            if (timeOfDayMicros != 0) {
+                out.writeLong(timeOfDayMicros);
+            }
         };
     }
 
@@ -171,8 +184,9 @@ public final class Prepared {
         long proposal = in.readVarint();
         long earliestTime = in.readVarint();
         boolean parked = in.readBoolean();
-        // The checkpoints of folder format 5 end here.
-        var prepared = new Prepared(groups, attempt, proposal, in.hasMore() ? Author.read(in) : Author.UNKNOWN);
+        // The checkpoints of folder format 5 end here, and those up to format 8 after the author.
+        Author author = in.hasMore() ? Author.read(in) : Author.UNKNOWN;
+        var prepared = new Prepared(groups, attempt, proposal, author, in.hasMore() ? in.readLong() : 0);
         prepared.earliestTime = earliestTime;
         prepared.parked = parked;
         return prepared;
