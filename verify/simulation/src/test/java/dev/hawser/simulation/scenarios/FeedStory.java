@@ -45,6 +45,11 @@ abstract class FeedStory {
         return Objects.requireNonNull(running.catalog().layout()).group(group).holders();
     }
 
+    SimulatedClient withTrueClock(SimulatedClient client) {
+        client.process().setTimeOfDay(story.cluster.timeline()::nowMicros);
+        return client;
+    }
+
     /** Returns what mends the network. */
     Runnable cutOff(SimulatedServer server) {
         String name = "server" + server.id();

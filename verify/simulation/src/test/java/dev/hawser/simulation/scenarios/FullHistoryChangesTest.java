@@ -88,7 +88,7 @@ class FullHistoryChangesTest extends FeedStory {
     }
 
     private void judge(String consumer) {
-        SimulatedClient client = story.connect();
+        SimulatedClient client = withTrueClock(story.connect());
         List<FeedCommit> commits = readAll(open(client, consumer));
         assertThat(commits).hasSize(20);
         assertThat(readAll(open(client, "new-" + consumer)))

@@ -313,11 +313,6 @@ class WholeHistoryTest extends FeedStory {
         return hear;
     }
 
-    private SimulatedClient withTrueClock(SimulatedClient client) {
-        client.process().setTimeOfDay(story.cluster.timeline()::nowMicros);
-        return client;
-    }
-
     private long timeAt(SimulatedClient client, Instant timeOfDay) {
         return story.await(client.hawser().feeds().timeAt(timeOfDay));
     }

@@ -237,7 +237,7 @@ final class GroupHistory {
             do {
                 bytes += blocks.get(end++).records().length();
             } while (end < blocks.size()
-                    && bytes < WRITE_BYTES
+                    && bytes < Math.min(WRITE_BYTES, settings.segmentBytes())
                     && blocks.get(end).summary().after()
                             == blocks.get(end - 1).summary().through());
             try {
