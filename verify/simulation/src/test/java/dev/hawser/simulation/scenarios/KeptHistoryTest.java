@@ -158,8 +158,36 @@ class KeptHistoryTest extends FeedStory {
             }
         }
 
-        assertThat(story.cluster.server(1).disk().bytesIn("history-")).isZero();
+        assertThat(historyBytesOf(1)).isZero();
         assertThat(readAll(open(client, "billing"))).hasSize(20);
+    }
+
+    /** Seed 71000160. */
+    @Test
+    void aStoreDoesNotWaitForTheAnswersOfStoresThatHaveGone() {
+        story = new Scenario(3, 7, 1);
+        List<Integer> holders = holdersOf(1);
+        SimulatedServer behind = story.cluster.server(holders.get(2));
+        Runnable fetch = holdUpFetching();
+        behind.kill();
+        write(story.connect(), 150, 2_000);
+        behind.start();
+        story.passMillis(10_000);
+        story.cluster.stores().stream()
+                .filter(store -> !holders.contains(store.id()))
+                .forEach(SimulatedServer::kill);
+        fetch.run();
+        story.passMillis(20_000);
+
+        assertThat(historyBytesOf(behind.id())).isGreaterThan(590_000);
+    }
+
+    private long historyBytesOf(int server) {
+        return story.cluster.status().history().stores().stream()
+                .filter(store -> store.server() == server)
+                .findAny()
+                .orElseThrow()
+                .bytes();
     }
 
     private void awaitRemoval(Operator operator, List<Integer> stores) {

@@ -63,7 +63,11 @@ final class Backfill {
 
     void tick() {
         ticks++;
-        if (!sweep.isEmpty() && ticks > patienceTicks) {
+        if (!sweep.isEmpty() && isOutOfReach(sweep.element())) {
+            // Each such question would be waited for twice as long as the one before.
+            sweep.removeIf(this::isOutOfReach);
+            ask();
+        } else if (!sweep.isEmpty() && ticks > patienceTicks) {
             // One block may be too large for the link to carry in that time.
             patienceTicks = Math.min(LONGEST_REST_TICKS, 2 * patienceTicks);
             maxBytes = LEAST_BYTES;
@@ -80,6 +84,10 @@ final class Backfill {
                 ask();
             }
         }
+    }
+
+    private boolean isOutOfReach(Question question) {
+        return !sourcesOf.apply(question.history.group).contains(question.store);
     }
 
     /** Tells whether another store may have something that this one lacks. */
