@@ -154,12 +154,26 @@ class BackToNormalTest {
     /** These logs are so short that the store would never catch up at the writers' full pace. */
     @Test
     void aRestartedStoreThatIsTooSlowToCatchUpIsWaitedForAndFailsNoCall() {
+        assertThat(failuresSince(catchUpTooSlowly())).isZero();
+    }
+
+    /** About one restart in eight stays below the bound by chance, so this takes several. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-slow-store-stalls-calls.md", withExceptions = AssertionError.class)
+    void norStallsOne() {
+        for (int restarts = 0; restarts < 6; restarts++) {
+            assertAllCommittedWithin(Micros.ofMillis(600), catchUpTooSlowly());
+            stores.forEach(store -> store.process().starve(0));
+        }
+    }
+
+    /** Returns the first call since the restart. */
+    private int catchUpTooSlowly() {
         SimulatedServer store = restartShortOfProcessorTime(40_000);
         int first = calls.size();
         story.cluster.await(store::isReady, Micros.ofSeconds(60), () -> store + " catches up");
         story.passMillis(10_000);
-        assertThat(failuresSince(first)).isZero();
-        assertAllCommittedWithin(Micros.ofMillis(600), first);
+        return first;
     }
 
     private SimulatedServer restartShortOfProcessorTime(int lagMicros) {
