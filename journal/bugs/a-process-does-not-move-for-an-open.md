@@ -1,17 +1,17 @@
 # A process does not move for a share that it is trying to open
 
-Reports: K35. Harm: broken promise. State: open.
+Reports: K35. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer who gathered the known bugs, in [what an earlier fix had left](slow-search-for-a-reachable-server.md).
 
-**For users.** In a split network, a process that has open shares cannot open one that only another gateway reaches, and two servers with one id go unnoticed until a third hears both.
-
-**How it shows.** A gateway has no way to one group, and another gateway reaches all groups. A process with shares in both moves there within 8 s. One that has only the first open, and tries to open the second, fails as unavailable.
+**How it showed.** A gateway had no way to one group, and another gateway reached all groups. A process with shares in both moved there within 8 s. One that had only the first open, and tried to open the second, failed as unavailable.
 
 **Cause.** A process compares gateways by how many of its open shares they reach. It names those by their ids, and does not know the id of a share whose open has failed.
 
-**A cure to try.** The failure should name the share's id, and both clients should count it as out of reach for as long as the open is tried. That needs a new message in the clients' protocol.
+**Fix.** After a request has failed as unavailable, a gateway now names the gateways that it does not hear to any process, and not only to one without shares. Both clients ask those, and move to one that serves all their open shares. That also helps requests on shares that are not open, and needs no new message.
 
-**Two servers with one id** can be told from one only by somebody who hears both. While no server does, no rule among the servers can notice them, and [the groups' logs count only one run of a server](a-replaced-run-wakes-and-counts.md) meanwhile.
+**Cost.** The process does not learn beforehand whether the other gateway can serve the request, so it may move in vain, every few seconds for as long as its requests fail. It does not move if it would lose an open share. Clients of 0.4.0 ask, and stay.
 
-**Test.** `SplitInTwoTest.soDoesOneThatIsOnlyTryingToOpenTheSecond` is expected to fail.
+**Two servers with one id,** which the same report names, stay a limit. They can be told from one only by somebody who hears both. While no server does, no rule among the servers can notice them, and [the groups' logs count only one run of a server](a-replaced-run-wakes-and-counts.md) meanwhile.
+
+**Test.** `SplitInTwoTest.soDoesOneThatIsOnlyTryingToOpenTheSecond`, and "after a failed request" in `routes.test.ts`.

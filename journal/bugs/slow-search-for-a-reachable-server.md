@@ -14,7 +14,7 @@ After two silent dials in a row, a process with over five addresses asks five or
 
 **Cost.** A new message in the client's protocol. While a group is down, each of its processes dials the dead servers every few seconds. If welcomes take over 1.5 s at one gateway after another, a process sends up to seven hellos where it sent one.
 
-**What remains.** In a split, a process that has shares moves for those, and not for another that it is trying to open. A process that has never been welcomed knows only the addresses that it was given.
+**What remains.** A process that has never been welcomed knows only the addresses that it was given.
 
 **Test.** `ReachableServerTest`, `SplitInTwoTest`, and the last tests of `routes.test.ts`, which failed before the fix. `GatewaysInAnOutageTest.whenAllGatewaysAreCutFromTheStoresProcessesSoonFindTheStores` now allows 8 s, and not 120. On real processes with five gateways, the first commit came after 5.7 s, where it took 118.
 

@@ -344,6 +344,14 @@ test.each([[[1]], [[]]])(
   },
 );
 
+test.each([true, false])('after a failed request, a process moves only if it keeps its shares (%s)', async (keeps) => {
+  const { first, others, present, lacking } = await start();
+  if (!keeps) lacking.add(others[0]!);
+  first.say(naming(OUT_OF_TOUCH, [others[0]!]));
+  await pass(6000);
+  expect(present()).toBe(keeps ? others[0] : first.host);
+});
+
 test('when twenty gateways fall silent, a process does not wait for each in turn', async () => {
   const { connection, first, present, frozen } = await start(TWENTY);
   first.say(naming(GATEWAYS, [...TWENTY, ...STORES]));

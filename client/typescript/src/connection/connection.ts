@@ -7,7 +7,7 @@ import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
 import { Moment } from './moment.js';
 import { Probes } from './probes.js';
-import { RouteChooser, type Succession } from './route-chooser.js';
+import { MAX_NAMED_SHARES, RouteChooser, type Succession } from './route-chooser.js';
 import { Session, type SessionListener } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
@@ -61,8 +61,6 @@ const SETTLED_TICKS = 4;
 const LEAST_PROBE_GAP_MS = 20;
 /** A new id is born at the latest time that the process has heard of, and ids expire. */
 const OLDEST_NEWS_OF_TIME_MS = 60_000;
-/** So many ids leave a hello room for any usual token. */
-const MAX_NAMED_SHARES = 2048;
 /** Beside its bookmarks, a session's first message may have 16 KiB. */
 const HELLO_BYTES = 16_000;
 /** No gateway allows more. */

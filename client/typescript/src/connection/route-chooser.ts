@@ -15,12 +15,16 @@ const REFERRAL_REST_TICKS = 240;
 const FREE_REFERRALS = 3;
 /** A gateway's stop must not be held up, so only so many of a candidate's pulses are let pass for an answer. */
 const MOST_PULSES_AFTER_NOTICE = 4;
+/** So many ids leave a hello room for any usual token. */
+export const MAX_NAMED_SHARES = 2048;
 
 const REASONS = {
   silence: 'it does not answer, and another does',
   noWelcome: 'it does not welcome the process, and another does',
   outOfTouch: 'it is cut off, and another is not',
   sharesOutOfReach: 'it cannot reach some of the open shares',
+  /** Only requests have failed, such as opens. A gateway that this one does not hear may serve them, and the open shares too. */
+  unserved: 'it cannot serve a request, and another may',
   notice: 'it is about to stop',
   referral: 'another suits this process better',
 };
@@ -140,6 +144,7 @@ export class RouteChooser {
     this.#outOfTouch = this.addresses.known(hosts);
     if (this.#outOfTouch.length > 0) return;
     this.#end('outOfTouch');
+    this.#end('unserved');
     this.#ticksToScout = this.#scoutRestTicks = 0;
   }
 
@@ -222,7 +227,8 @@ export class RouteChooser {
     this.#ticksToHop = PREPARE_TICKS + drawTicks(this.#hopTicks);
     this.#scoutRestTicks = Math.min(this.#scoutRestTicks, LONGEST_HOP_TICKS) + PREPARE_TICKS;
     this.#ticksToScout = this.#scoutRestTicks + drawTicks(FIRST_HOP_TICKS);
-    this.#hopTo(url);
+    if (this.traveller.unavailableShares().size > 0) this.#hopTo(url);
+    else if (this.traveller.heldShares().length <= MAX_NAMED_SHARES) this.#begin('unserved', [url]);
   }
 
   #begin(reason: Reason, unasked: string[]): void {

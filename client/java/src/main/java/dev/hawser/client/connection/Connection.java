@@ -322,7 +322,9 @@ public final class Connection {
         ToGateway.Hello all = helloAhead();
         List<Integer> shares =
                 all.shares().stream().filter(unavailable()::contains).toList();
-        return new ToGateway.Hello(all.version(), all.cluster(), all.token(), all.view(), shares, all.role());
+        return shares.isEmpty()
+                ? emptyHello()
+                : new ToGateway.Hello(all.version(), all.cluster(), all.token(), all.view(), shares, all.role());
     }
 
     ToGateway.Hello emptyHello() {

@@ -33,6 +33,8 @@ final class RouteChooser {
         SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
         /** The gateway has named others that it does not hear. One that welcomes the process reaches something that it does not. */
         OUT_OF_TOUCH("it is cut off, and another is not"),
+        /** Only requests have failed, such as opens. A gateway that this one does not hear may serve them, and the open shares too. */
+        UNSERVED("it cannot serve a request, and another may"),
         NOTICE("it is about to stop"),
         REFERRAL("another suits this process better");
 
@@ -129,6 +131,7 @@ final class RouteChooser {
         others().stream().filter(gateways::contains).forEach(outOfTouch::add);
         if (outOfTouch.isEmpty()) {
             end(Reason.OUT_OF_TOUCH);
+            end(Reason.UNSERVED);
             ticksToScout = 0;
             scoutRestTicks = 0;
         }
@@ -208,7 +211,11 @@ final class RouteChooser {
         ticksToHop = tuning.prepareTicks() + drawTicks(hopTicks());
         scoutRestTicks = Math.min(scoutRestTicks, tuning.longestHopTicks()) + tuning.prepareTicks();
         ticksToScout = scoutRestTicks + drawTicks(tuning.firstHopTicks());
-        hopTo(address);
+        if (connection.unavailableShares() > 0) {
+            hopTo(address);
+        } else if (!connection.helloAhead().shares().isEmpty()) {
+            begin(Reason.UNSERVED, List.of(address));
+        }
     }
 
     private int drawTicks(int leastTicks) {

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The servers split in two, and each side has a group. The processes reach both sides, but were given only gateways of the first. */
 class SplitInTwoTest {
@@ -54,9 +53,6 @@ class SplitInTwoTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-process-does-not-move-for-an-open.md",
-            withExceptions = AssertionError.class)
     void soDoesOneThatIsOnlyTryingToOpenTheSecond() {
         SimulatedClient planner = cutGatewayFromTheSecondGroup(List.of("share0"));
 

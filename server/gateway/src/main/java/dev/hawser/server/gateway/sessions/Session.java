@@ -333,10 +333,9 @@ final class Session implements Caller, Fetches.Reader {
 
     /** An operator has come to ask this very gateway what is wrong, and is not led away from it. */
     void tellOfGatewaysOutOfTouch(List<String> outOfTouch, boolean isCutOff) {
-        // A process without shares loses nothing by a move, so a request that has failed is reason enough.
+        // A process moves only if it loses no share by that, so a request that has failed is reason enough.
         boolean isUnserved =
-                outlet.hasSaidUnavailableWithin(2 * services.routes().silence().patienceMicros())
-                        && !frames.shares().hasAnyJoined();
+                outlet.hasSaidUnavailableWithin(2 * services.routes().silence().patienceMicros());
         List<String> news = (lacksShares || isCutOff || isUnserved) && !shortcut && !operators ? outOfTouch : List.of();
         if (!news.equals(outOfTouchTold)) {
             outOfTouchTold = news;
