@@ -10,7 +10,7 @@ Reports: K11. Harm: hang. State: not reproduced.
 
 **What was found.** The simulation shows two mechanisms that fit, and both are fixed.
 
-- [The cut scatters processes](a-cut-scatters-processes.md) over gateways that must copy their shares. For 315 processes that is up to 3 GB. A busy group hands out 32 MB a second, and lifts that limit when the load stops, which is when the views became current.
+- [The cut scatters processes](a-cut-scatters-processes.md) over gateways that must copy their shares. For 315 processes that is up to 3 GB. A busy group hands out 32 MB a second, and lifts that limit when the load stops, which is when the views became current. With a fifth of the port's data, that kept views stale for 16 s.
 - [A session whose way gets longer](a-longer-way-leaves-a-view-behind.md) carried only 8 KB in each round trip from then on.
 
 **What does not fit.** Slow copies should have freed a few processes each second, but the count only fell from about 70 to 64. All stores lost power meanwhile, which accounts for 15 of those 37 s. So we do not claim to have found the cause. No real processes were run behind delaying proxies.
