@@ -16,7 +16,7 @@ Nobody could search offline for such a name, as the key is the cluster's secret,
 ## Old ids
 
 The old number is the first 31 bits of the new, as both are the start of one HMAC. An identity owns the ids with either, so stored ids resolve, and unused ones can still be adopted. No client makes an old one any more, so two identities that collide
-in those bits can reach only each other's ids from before the upgrade. Ending that at the upgrade's time would need one more stored time, for ids that expire within a day anyway. What remains is that a hostile client can use both numbers, and so have two of a leader's rations. The gateway's go by the identity.
+in those bits can reach only each other's ids from before the upgrade. Ending that at the upgrade's time would need one more stored time, for ids that expire within a day anyway. What remains is that a hostile client can use both numbers, and so have two of a leader's rations. The gateway's go by the identity. Version 9 [stores that time](bugs/two-identities-share-a-short-owner.md).
 
 Keys of appended objects and of doubts contain the id, and replaying an old log must give the same keys. So an owner that fits takes four bytes there, and keeps its eight digits in the text.
 

@@ -1,17 +1,21 @@
 # Two identities can share the short owner of ids from 0.3.0
 
-Reports: K37. Harm: security. State: open.
+Reports: K37. Harm: security. State: partly fixed.
 
 **Found by** a review of the journal.
 
-**How it showed.** Two identities whose hashes agree in 31 bits can use and resolve each other's ids from before 0.4.0. A client of one's own making can use both its numbers, and so take two of a leader's rations.
+**How it showed.** Two identities whose hashes agree in 31 bits can use and resolve each other's ids from before 0.4.0. In any cluster and at any time, a client of one's own making could use both its numbers, and so take two of a leader's rations.
 
-**Cause.** `Identity.owns` accepts the first 31 bits of the number, [which is all that 0.3.0 put into an id](../owners-of-ids.md).
+**Cause.** `Identity.owns` accepted the first 31 bits of the number, [which is all that 0.3.0 put into an id](../owners-of-ids.md).
 
 **What we tried first.** Deleting the short form breaks a promise: on the folders of 0.3.0, ids resolve as before, and stored ones can be used. `SavedFoldersTest` holds that.
 
-**What is left.** The directory could record the cluster's time at its switch to version 9, and a short owner count only in ids that were born before. A new cluster would then have none, and an old one none after a day. Within that day, nothing in an id tells the two identities apart.
+**Fix.** A short owner counts only in an id that was born before a time in the directory. That is 0 in a new or restored cluster. An upgraded one notes it once, as an hour after its switch to version 9, since a process's idea of the time runs on while the servers are stopped. A recovery keeps it.
 
-**Test.** `AccessTest.anIdWithAShortOwnerThatIsBornNowBelongsToNobody` is expected to fail.
+**What is left.** Both harms last until those ids have expired, about a day after the upgrade. Nothing in such an id tells the two identities apart, so it can only be given to both or to neither. A folder of 0.4.0 does not say whether 0.3.0 has ever run on it, so it gets that day too.
 
-**For users.** Two identities whose hashes agree in 31 bits can reach each other's transaction ids from 0.3.0, and a forged client can take two rations of a leader.
+**Cost.** One command, and one number at the end of the directory, from version 9 on.
+
+**Test.** `AccessTest.anIdWithAShortOwnerThatIsBornNowBelongsToNobody`, which failed before, and `DataFolderTest.anUpgradedClusterNotesOnceWhenShortOwnersEndAndANewOneHasNone`. `AccessTest.anIdFromBeforeTheUpgradeBelongsToOnlyOneOfTwoIdentitiesThatBeginAlike` is expected to fail.
+
+**For users.** For about a day after an upgrade, two identities whose hashes agree in 31 bits can reach each other's ids from 0.3.0, and a forged client can take two rations.

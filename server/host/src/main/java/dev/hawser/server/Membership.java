@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** Keeps this server's own entry in the directory true, and the mesh told of everyone else's. It runs on the control loop. */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    /** A process's idea of cluster time runs on while the servers are stopped for their upgrade. */
+    private static final long LEAD_OF_BIRTHS_MICROS = Micros.ofSeconds(3_600);
 
     private final Member self;
     private final World world;
@@ -68,6 +72,14 @@ final class Membership {
         } else if (!directory.releases().with(word, directory.layout()).equals(directory.releases())) {
             // This also holds once the last server of the old release has been removed.
             order(new Command.Declare(word));
+        }
+    }
+
+    /** Has an upgraded cluster note when its ids stopped having short owners. The directory's leader calls it with the cluster's time. */
+    void endShortOwners(long time) {
+        Directory directory = control.copy().latest();
+        if (directory != null && directory.releases().mayEndShortOwners()) {
+            order(new Command.EndShortOwners(time + LEAD_OF_BIRTHS_MICROS));
         }
     }
 

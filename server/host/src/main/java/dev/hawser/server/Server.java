@@ -122,7 +122,8 @@ public final class Server {
     private boolean hasFetchedHistory;
     private int ticksWithoutHistory;
 
-    private Server(ServerSettings settings, World world, Authenticator authenticator) throws IOException {
+    private Server(ServerSettings settings, World world, Authenticator authenticator, List<Integer> soleGroups)
+            throws IOException {
         settings.requireInOrder();
         this.world = world;
         Member self = settings.self();
@@ -182,7 +183,7 @@ public final class Server {
                 : null;
         storeChanges = new StoreChanges(
                 control, courier, history == null ? layout -> false : history.handoverOfMerges()::holdsUpMerge);
-        host = self.store() ? openLogs(settings, world) : null;
+        host = self.store() ? openLogs(settings, world, soleGroups) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
         replicas = host != null
@@ -270,7 +271,10 @@ public final class Server {
         if (saved != null) {
             file.raiseFormat(saved);
         }
-        var server = new Server(settings, world, authenticator);
+        List<Integer> soleGroups = saved == null
+                ? List.of()
+                : saved.layout().groupsOnlyOn(settings.self().id());
+        var server = new Server(settings, world, authenticator, soleGroups);
         server.loop.execute(() -> server.run(saved));
         return server;
     }
@@ -384,6 +388,9 @@ public final class Server {
         if (replicas != null) {
             timekeeper.tick();
             roundTrips.tick();
+            if (replicas.leadsDirectory()) {
+                membership.endShortOwners(clock.now());
+            }
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
@@ -530,16 +537,22 @@ public final class Server {
     private void fallSilent() {
         timers.forEach(Timer::cancel);
         courier.close(Mailbox.Kind.SERVER, 0);
+        if (control.copy().saved() != null) {
+            witnesses.saveEvenIfBusy();
+        }
     }
 
-    private ReplicaHost openLogs(ServerSettings settings, World world) throws IOException {
+    private ReplicaHost openLogs(ServerSettings settings, World world, List<Integer> soleGroups) throws IOException {
         Loop log = diskWatch.watch(world.loop(LOG_LOOP));
         Loop checkpoints = diskWatch.watch(world.loop("disk-checkpoints"));
         var mesh = new ReplicasMesh(world.mesh(), paths);
-        return Replication.open(world.disk(), mesh, log, checkpoints, loop, settings.replication(), failure -> {
-            LOG.error("The disk has failed, so this server's replicas have stopped. Mend it, and restart", failure);
-            logFailure = failure.toString();
-        });
+        return Replication.open(
+                world.disk(), soleGroups, mesh, log, checkpoints, loop, settings.replication(), failure -> {
+                    LOG.error(
+                            "The disk has failed, so this server's replicas have stopped. Mend it, and restart",
+                            failure);
+                    logFailure = failure.toString();
+                });
     }
 
     private static List<Loop> loops(World world, String prefix, int count) {

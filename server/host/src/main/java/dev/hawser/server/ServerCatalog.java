@@ -180,6 +180,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public long shortOwnersEnd() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.releases().shortOwnersEnd();
+    }
+
+    @Override
     public long outcomesFrom() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.provenance().outcomesFrom();

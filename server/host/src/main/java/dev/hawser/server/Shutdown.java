@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ways in which a server ends. An orderly stop drains the gateway, hands over leadership, and then halts. It runs on
- * the control loop.
+ * The ways in which a server ends. An orderly stop drains the gateway, waits for the witnesses' last news, hands over leadership, and
+ * then halts. It runs on the control loop.
  */
 final class Shutdown {
+    /** Leaders announce their commits at each tick, and the news takes a moment to arrive. */
+    private static final int LAST_NEWS_TICKS = 2;
 
     private final Control control;
     private final @Nullable LocalReplicas replicas;
@@ -24,7 +26,7 @@ final class Shutdown {
     private volatile boolean begun;
     private boolean halting;
 
-    /** The task stops the server's timers and its own mailbox. */
+    /** The task stops the server's timers and its own mailbox, and saves what it has witnessed. */
     Shutdown(
             Control control,
             @Nullable LocalReplicas replicas,
@@ -53,7 +55,7 @@ final class Shutdown {
             if (!begun) {
                 begun = true;
                 new BoundedWait(control.loop(), control.paths().silence(), drainMicros())
-                        .await(drainGateway()::isDone, this::handOver);
+                        .await(drainAndHearLastNews()::isDone, this::handOver);
             }
         });
         return halted;
@@ -70,6 +72,14 @@ final class Shutdown {
             drained = gateway == null ? CompletableFuture.completedFuture(null) : gateway.drain();
         }
         return drained;
+    }
+
+    /** A server that is off while volumes are rolled back may be the only witness, and must know of all that it has confirmed. */
+    private CompletableFuture<Void> drainAndHearLastNews() {
+        var heard = new CompletableFuture<Void>();
+        long micros = control.paths().silence().microsOf(LAST_NEWS_TICKS);
+        drainGateway().thenRunAsync(() -> control.loop().schedule(micros, () -> heard.complete(null)), control.loop());
+        return heard;
     }
 
     /** The lanes wait for their processes to move, and then for commits in flight. This is a little longer than both. */
@@ -101,7 +111,7 @@ final class Shutdown {
         if (history != null) {
             logs = logs.handle((done, failure) -> history).thenCompose(HistoryService::close);
         }
-        // A disk that fails to close has nothing more to lose.
+        // A disk that fails to close has nothing more to lose. The copy closes behind the witness's last save.
         CompletableFuture.allOf(logs, control.copy().close()).handle((all, failure) -> halted.complete(null));
     }
 }

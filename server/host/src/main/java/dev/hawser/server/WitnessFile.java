@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ final class WitnessFile {
 
     private final Disk disk;
     private final Loop diskLoop;
-    private final AtomicBoolean saving = new AtomicBoolean();
+    private final AtomicInteger unfinishedSaves = new AtomicInteger();
 
     /** @param trustedAt a cluster time by which every earlier loss on this server's own disk had been noticed */
     record Memory(long trustedAt, Map<Integer, Flushed> heardByStore, Map<Integer, Seen> seenByGroup) {}
@@ -71,11 +71,13 @@ final class WitnessFile {
         return new Memory(trustedAt, heard, seen);
     }
 
-    /** Starts saving, unless the disk is still busy with the last, and tells whether it did. */
-    boolean save(Memory memory) {
-        if (!saving.compareAndSet(false, true)) {
-            return false;
-        }
+    boolean isSaving() {
+        return unfinishedSaves.get() > 0;
+    }
+
+    /** Saves on the disk's loop, behind all that is waiting there. */
+    void save(Memory memory) {
+        unfinishedSaves.incrementAndGet();
         var out = new ByteWriter().writeVarint(memory.trustedAt());
         out.writeList(List.copyOf(memory.seenByGroup().values()), Seen::write);
         memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
@@ -89,9 +91,8 @@ final class WitnessFile {
                 // The log and the directory report a disk that has failed.
                 LOG.debug("Cannot save what the stores have said of their disks", failure);
             }
-            saving.set(false);
+            unfinishedSaves.decrementAndGet();
         });
-        return true;
     }
 
     private void write(ByteBuffer bytes) throws IOException {

@@ -6,6 +6,7 @@ import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Opens a server's replicated logs. */
@@ -16,6 +17,7 @@ public final class Replication {
      * Reads the write-ahead log, and blocks until it has. A damaged part of it is set aside, and the replicas get what
      * it held from their peers.
      *
+     * @param soleGroups the groups that are known to have run on this disk, and to have no other replica
      * @param walLoop does nothing but write and sync the log
      * @param backgroundLoop reads and writes checkpoints
      * @param keepAliveLoop sends signs of life for replicas whose own loops are busy, so it must have only short tasks
@@ -25,6 +27,7 @@ public final class Replication {
      */
     public static ReplicaHost open(
             Disk disk,
+            List<Integer> soleGroups,
             Mesh mesh,
             Loop walLoop,
             Loop backgroundLoop,
@@ -32,6 +35,13 @@ public final class Replication {
             ReplicationSettings settings,
             Consumer<Throwable> onDiskFailure)
             throws IOException {
-        return Host.open(new GuardedDisk(disk, onDiskFailure), mesh, walLoop, backgroundLoop, keepAliveLoop, settings);
+        return Host.open(
+                new GuardedDisk(disk, onDiskFailure),
+                soleGroups,
+                mesh,
+                walLoop,
+                backgroundLoop,
+                keepAliveLoop,
+                settings);
     }
 }

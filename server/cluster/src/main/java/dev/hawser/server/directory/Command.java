@@ -288,6 +288,22 @@ public sealed interface Command extends Message {
         }
     }
 
+    /** Notes {@link Releases#shortOwnersEnd}, once. */
+    record EndShortOwners(long time) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Releases releases = state.directory().releases();
+            return releases.mayEndShortOwners()
+                    ? state.with(state.directory().with(releases.endingShortOwnersAt(time)))
+                    : state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(210).writeVarint(time);
+        }
+    }
+
     /** Revokes tokens, and forgets the revocations that have expired by a time in seconds since 1970. */
     record Revoke(Revocation revocation, long expiredBy) implements Command {
         @Override
@@ -955,6 +971,7 @@ public sealed interface Command extends Message {
             case 92 -> new DropIndex(in.readString(), in.readVarint());
             case 160 -> new Dated(Chronicle.Dating.read(in), read(in));
             case 161 -> new ReadChronicle(in.readVarint());
+            case 210 -> new EndShortOwners(in.readVarint());
             case 90 -> new SetReadOnly(ReadOnly.read(in));
             default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
         };

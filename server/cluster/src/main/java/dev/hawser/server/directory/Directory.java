@@ -49,7 +49,7 @@ public record Directory(
                 Layout.founded(founding),
                 Shares.NONE,
                 ReadOnly.NEVER,
-                new Releases(Versions.CLUSTER.newest(), List.of()),
+                new Releases(Versions.CLUSTER.newest(), List.of(), 0),
                 Revocations.NONE,
                 Indexes.NONE);
     }
@@ -211,6 +211,9 @@ public record Directory(
         revocations.write(out);
         indexes.write(out);
         layout.splits().write(out);
+        if (releases.shortOwnersEnd() != Releases.NO_END) {
+            out.writeVarint(releases.shortOwnersEnd());
+        }
         return out.toSlice();
     }
 
@@ -240,6 +243,8 @@ public record Directory(
         Revocations revocations = in.hasMore() ? Revocations.read(in) : Revocations.NONE;
         Indexes indexes = in.hasMore() ? Indexes.read(in) : Indexes.NONE;
         layout = in.hasMore() ? layout.with(Splits.read(in)) : layout;
+        // Those of format 8 end here.
+        releases = in.hasMore() ? releases.endingShortOwnersAt(in.readVarint()) : releases;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();

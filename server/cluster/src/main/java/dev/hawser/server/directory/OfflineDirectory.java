@@ -124,7 +124,10 @@ public final class OfflineDirectory implements SealedLog.Player {
                 layout(before.layout(), founding, watermarks),
                 before.shares(),
                 before.readOnly(),
-                new Releases(before.releases().version(), List.of()),
+                new Releases(
+                        before.releases().version(),
+                        List.of(),
+                        before.releases().shortOwnersEnd()),
                 before.revocations(),
                 // A group may enforce an index whose order the directory has lost.
                 new Indexes(

@@ -10,10 +10,16 @@ import java.util.stream.Stream;
  *
  * @param version rises once every member has declared a higher one, and never falls
  * @param upgraded the servers whose releases speak a higher version
+ * @param shortOwnersEnd the cluster time from which no id can be of release 0.3.0, whose ids have only 31 bits of their owner's number
  */
-public record Releases(int version, List<Declaration> upgraded) {
+public record Releases(int version, List<Declaration> upgraded, long shortOwnersEnd) {
+    /** The {@link #shortOwnersEnd} of a cluster that has yet to note it. */
+    static final long NO_END = Long.MAX_VALUE;
+
+    private static final int FIRST_VERSION_WITH_END_OF_SHORT_OWNERS = 9;
+
     /** What a directory has that was written before clusters had a version. */
-    static final Releases FIRST = new Releases(8, List.of());
+    static final Releases FIRST = new Releases(8, List.of(), NO_END);
 
     /** A server's word on the newest version that its release speaks. */
     public record Declaration(int server, int newest) {
@@ -33,7 +39,8 @@ public record Releases(int version, List<Declaration> upgraded) {
                 newestOf(word.server) == word.newest
                         ? upgraded
                         : Stream.concat(upgraded.stream().filter(old -> old.server != word.server), Stream.of(word))
-                                .toList());
+                                .toList(),
+                shortOwnersEnd);
         int common = layout.members().stream()
                 .mapToInt(server -> Math.max(version, declared.newestOf(server.id())))
                 .min()
@@ -42,7 +49,16 @@ public record Releases(int version, List<Declaration> upgraded) {
                 common,
                 declared.upgraded.stream()
                         .filter(each -> each.newest > common && !layout.isRemoved(each.server))
-                        .toList());
+                        .toList(),
+                shortOwnersEnd);
+    }
+
+    public boolean mayEndShortOwners() {
+        return shortOwnersEnd == NO_END && version >= FIRST_VERSION_WITH_END_OF_SHORT_OWNERS;
+    }
+
+    Releases endingShortOwnersAt(long time) {
+        return new Releases(version, upgraded, time);
     }
 
     /** Returns the members that keep the cluster from switching. There are none unless an upgrade has begun. */
@@ -66,6 +82,6 @@ public record Releases(int version, List<Declaration> upgraded) {
     }
 
     static Releases read(ByteReader in) {
-        return new Releases(in.readInt(), in.readList(Declaration::read));
+        return new Releases(in.readInt(), in.readList(Declaration::read), NO_END);
     }
 }

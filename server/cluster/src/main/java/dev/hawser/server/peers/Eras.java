@@ -4,6 +4,8 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -15,8 +17,15 @@ import java.util.List;
 public record Eras(List<Era> all) {
     public static final Eras NONE = new Eras(List.of());
 
+    private static final int HEAP_BYTES_PER_ERA = 40;
+
     /** An era lasts from its first index until the next one begins. */
     public record Era(long id, long firstIndex) {}
+
+    /** Adds an era, and forgets none. */
+    public Eras begin(long id, long firstIndex) {
+        return begin(id, firstIndex, Integer.MAX_VALUE);
+    }
 
     /** Adds an era, and forgets the oldest if there are more than the limit. */
     public Eras begin(long id, long firstIndex, int limit) {
@@ -28,12 +37,16 @@ public record Eras(List<Era> all) {
     /** Returns the id of the era that has the index, or 0 if that lies before all that are remembered. */
     public long at(long index) {
         // Nearly every question is about the present era.
-        for (int i = all.size() - 1; i >= 0; i--) {
-            if (all.get(i).firstIndex <= index) {
-                return all.get(i).id;
-            }
+        int found = all.size() - 1;
+        if (found >= 0 && all.get(found).firstIndex > index) {
+            int place = Collections.binarySearch(all, new Era(0, index), Comparator.comparingLong(Era::firstIndex));
+            found = place >= 0 ? place : -place - 2;
         }
-        return 0;
+        return found < 0 ? 0 : all.get(found).id;
+    }
+
+    public long heldBytes() {
+        return (long) HEAP_BYTES_PER_ERA * all.size();
     }
 
     /** Tells whether the bookmark lies in this history, which has reached the given index. */

@@ -158,6 +158,7 @@ class AccessTest {
 
         TxId own = scene.newId(owner);
         TxId stored = scene.newId(owner >>> 32);
+        scene.catalog.shortOwnersEnd = stored.birth() + 1;
         crane.say(new ToGateway.Resolve(3, own), new ToGateway.Resolve(4, stored));
         scene.runMillis(5);
         assertThat(scene.first.take(ToGroup.Fence.class))
@@ -167,7 +168,20 @@ class AccessTest {
 
     @Test
     @ExpectedToFail(value = "journal/bugs/two-identities-share-a-short-owner.md", withExceptions = AssertionError.class)
+    void anIdFromBeforeTheUpgradeBelongsToOnlyOneOfTwoIdentitiesThatBeginAlike() {
+        long owner = 0x1234_5678_0000_0001L;
+        TxId stored = scene.newId(owner >>> 32);
+        scene.catalog.shortOwnersEnd = stored.birth() + 1;
+
+        scene.processAs(token(owner + 1, WRITE_YARD)).say(new ToGateway.Resolve(1, stored));
+        scene.runMillis(5);
+
+        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+    }
+
+    @Test
     void anIdWithAShortOwnerThatIsBornNowBelongsToNobody() {
+        scene.catalog.shortOwnersEnd = scene.newId(CLERK).birth();
         long owner = 0x1234_5678_0000_0001L;
         ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD));
 

@@ -42,6 +42,7 @@ final class ScriptedCatalog implements Catalog {
     int groupsAtFence;
 
     long startTime;
+    long shortOwnersEnd;
     boolean awaitsRestore;
     boolean pastRestoring = true;
     boolean answersFences = true;
@@ -106,6 +107,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public IdRanges closedShares() {
         return IdRanges.NONE;
+    }
+
+    @Override
+    public long shortOwnersEnd() {
+        return shortOwnersEnd;
     }
 
     @Override

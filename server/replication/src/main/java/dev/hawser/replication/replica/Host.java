@@ -48,7 +48,13 @@ public final class Host implements ReplicaHost {
     /** What the disk holds of a group that is not running. The index is 0 if there is no checkpoint. */
     record Stored(HardState state, long checkpointIndex, List<Entry> entries) {}
 
-    private Host(GuardedDisk guarded, Mesh mesh, Loop walLoop, Loop background, ReplicationSettings settings)
+    private Host(
+            GuardedDisk guarded,
+            List<Integer> soleGroups,
+            Mesh mesh,
+            Loop walLoop,
+            Loop background,
+            ReplicationSettings settings)
             throws IOException {
         this.guarded = guarded;
         this.mesh = mesh;
@@ -56,7 +62,7 @@ public final class Host implements ReplicaHost {
         this.settings = settings;
         Disk disk = guarded.unguarded();
         Map<Integer, Long> checkpointIndexes = CheckpointFolder.scan(disk);
-        Recovery recovery = Recovery.read(disk, checkpointIndexes);
+        Recovery recovery = Recovery.read(disk, checkpointIndexes, soleGroups);
         foundLoss = recovery.foundLoss();
         tokens = foundLoss ? new TreeMap<>() : RestartToken.readAll(disk, recovery.lastSequence());
         Set<Integer> groups = new TreeSet<>(recovery.states().keySet());
@@ -90,13 +96,14 @@ public final class Host implements ReplicaHost {
     /** See {@link dev.hawser.replication.Replication#open}. */
     public static ReplicaHost open(
             GuardedDisk disk,
+            List<Integer> soleGroups,
             Mesh mesh,
             Loop walLoop,
             Loop background,
             Loop keepAliveLoop,
             ReplicationSettings settings)
             throws IOException {
-        var host = new Host(disk, mesh, walLoop, background, settings);
+        var host = new Host(disk, soleGroups, mesh, walLoop, background, settings);
         host.keepAlive(keepAliveLoop);
         return host;
     }

@@ -54,9 +54,15 @@ public final class Recovery {
         this.checkpointIndexes = checkpointIndexes;
     }
 
-    /** Reads the log, leaving out each group's entries before its checkpoint, and readies it for writing. */
-    public static Recovery read(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
+    /**
+     * Reads the log, leaving out each group's entries before its checkpoint, and readies it for writing.
+     *
+     * @param soleGroups groups that have run here and have no other replica, which a log that is gone cannot tell
+     */
+    public static Recovery read(Disk disk, Map<Integer, Long> checkpointIndexes, List<Integer> soleGroups)
+            throws IOException {
         Recovery recovery = inspect(disk, checkpointIndexes);
+        recovery.refuseIfIrreplaceable(soleGroups);
         recovery.doubted = recovery.doubt();
         recovery.tidy(Segments.numbersOn(disk));
         if (recovery.extent == null || recovery.foundLoss()) {
@@ -83,20 +89,20 @@ public final class Recovery {
 
     /** Returns why the log may lack something of any group, or null. */
     public @Nullable String flaw() {
-        if (damaged) {
-            return "The write-ahead log is damaged";
-        } else if (extent != null && lacksOldestSegment()) {
-            return "The write-ahead log lacks " + Segments.name(extent.extent().oldestSegment());
-        } else if (extent != null && extent.copied()) {
-            return "The data folder is a copy, and so may be an old one";
-        }
-        return extent == null && !allGroups().isEmpty()
-                ? "The file that says how far the write-ahead log reaches is missing or damaged"
-                : null;
+        String damage = damage(!allGroups().isEmpty());
+        return damage == null && extent != null && extent.copied()
+                ? "The data folder is a copy, and so may be an old one"
+                : damage;
     }
 
-    private boolean lacksOldestSegment() {
-        return extent != null && segments.oldestNumber() > extent.extent().oldestSegment();
+    private @Nullable String damage(boolean hasBeenUsed) {
+        if (damaged) {
+            return "The write-ahead log is damaged";
+        } else if (extent == null) {
+            return hasBeenUsed ? "The file that says how far the write-ahead log reaches is missing or damaged" : null;
+        }
+        long oldest = extent.extent().oldestSegment();
+        return segments.oldestNumber() > oldest ? "The write-ahead log lacks " + Segments.name(oldest) : null;
     }
 
     public Map<Integer, HardState> states() {
@@ -218,9 +224,6 @@ public final class Recovery {
             return false;
         }
         if (!damaged) {
-            if (lacksOldestSegment()) {
-                refuseIfIrreplaceable(reason);
-            }
             incomplete.addAll(disk, allGroups());
             LOG.warn(
                     "{}. This server's replicas do not vote until they have caught up with the others. A group in which"
@@ -240,8 +243,6 @@ public final class Recovery {
     private void tidy(List<Long> numbers) throws IOException {
         long lastIntact = segments.newestNumber();
         if (damaged) {
-            refuseIfIrreplaceable(
-                    "The write-ahead log is damaged after byte " + intactEnd + " of " + Segments.name(lastIntact));
             incomplete.addAll(disk, allGroups());
             LOG.error(
                     "The write-ahead log is damaged after byte {} of {}. The rest is set aside in *{} files, and"
@@ -284,13 +285,25 @@ public final class Recovery {
         }
     }
 
-    private void refuseIfIrreplaceable(String damage) throws IOException {
-        for (Map.Entry<Integer, HardState> group : lastStates.entrySet()) {
-            if (group.getValue().soleVoter()) {
-                throw new IOException(damage + ", and group " + group.getKey()
-                        + " has no other replica. The log was left as it is. Restore the data folder from a backup.");
+    private void refuseIfIrreplaceable(List<Integer> soleGroups) throws IOException {
+        var sole = new TreeSet<>(soleGroups);
+        lastStates.forEach((group, state) -> {
+            if (state.soleVoter()) {
+                sole.add(group);
             }
+        });
+        String damage = sole.isEmpty() ? null : damage(true);
+        if (damage != null) {
+            throw new IOException(damage + (damaged ? placeOfDamage() : "") + ", and group " + sole.first()
+                    + " has no other replica. The log was left as it is. Put back any file that is missing. Otherwise run"
+                    + " 'hawser recover', or restore a backup.");
         }
+    }
+
+    private String placeOfDamage() {
+        return lastSequence == 0
+                ? " from its start, or its wal-* files are missing"
+                : " after byte " + intactEnd + " of " + Segments.name(segments.newestNumber());
     }
 
     private void setTailAside(long number) throws IOException {

@@ -105,7 +105,7 @@ public final class DecoderFuzzer {
         var disk = new MemoryDisk();
         disk.put("wal-000000000001", bytes);
         try {
-            return !Recovery.read(disk, new TreeMap<>()).states().isEmpty();
+            return !Recovery.read(disk, new TreeMap<>(), List.of()).states().isEmpty();
         } catch (IOException refused) {
             return false;
         }

@@ -236,7 +236,7 @@ class RaftTest {
             var guarded = new GuardedDisk(disk, failure -> {});
             // A checkpoint that the log knows nothing of would count as damage.
             var wal = new WriteAheadLog(
-                    Recovery.read(disk, Map.of()), guarded, loop, loop, cluster.settings(), group -> {});
+                    Recovery.read(disk, Map.of(), List.of()), guarded, loop, loop, cluster.settings(), group -> {});
             var log = new GroupLog(wal, 0, HardState.NEW);
             log.setVote(1, 0);
             log.flush();

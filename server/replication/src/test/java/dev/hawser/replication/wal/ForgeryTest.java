@@ -99,7 +99,7 @@ class ForgeryTest {
     private static List<byte[]> recover(int number, byte[] segment) throws IOException {
         MemoryDisk disk = diskBefore(number);
         disk.put(Segments.name(number), segment);
-        List<Entry> entries = Recovery.read(disk, Map.of()).takeEntries(0);
+        List<Entry> entries = Recovery.read(disk, Map.of(), List.of()).takeEntries(0);
         assertThat(disk.list()).allMatch(name -> name.matches("wal-\\d+|log-extent"));
         return entries.stream()
                 .map(entry -> ((Operation.Part) entry.operation()).bytes())
@@ -123,7 +123,7 @@ class ForgeryTest {
             throw new AssertionError(failure);
         });
         var wal = new WriteAheadLog(
-                Recovery.read(disk, Map.of()),
+                Recovery.read(disk, Map.of(), List.of()),
                 guarded,
                 new FakeLoop(scheduler),
                 idle,

@@ -3,15 +3,22 @@ package dev.hawser.simulation.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.Releases;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Operators who mix up, copy and tidy data folders. */
@@ -77,6 +84,83 @@ class DataFolderTest {
 
         site.start(2);
         assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"wal-.*, false", "wal-.*, true", "log-extent, false", "log-extent, true", "wal-.*|log-extent, false"})
+    void aSoleServerThatLacksFilesOfItsLogIsRefusedUnchangedAndServesOnceTheyAreBack(String lost, boolean areEmptied)
+            throws IOException {
+        var site = Site.running(1, 1, "");
+        site.create(1, "yard");
+        site.runFor(2);
+        site.crash(1);
+        Disk folder = site.folder(1);
+        List<String> names =
+                folder.list().stream().filter(name -> name.matches(lost)).toList();
+        for (String name : names) {
+            folder.rename(name, "aside-" + name);
+            if (areEmptied) {
+                folder.open(name).close();
+            }
+        }
+        folder.syncFolder();
+        Map<String, ByteBuffer> before = contentsOf(folder);
+
+        assertThatThrownBy(() -> site.start(1)).hasMessageContaining("has no other replica");
+
+        assertThat(contentsOf(folder)).isEqualTo(before);
+        for (String name : names) {
+            folder.rename("aside-" + name, name);
+        }
+        folder.syncFolder();
+        site.start(1);
+        assertThat(site.settle().problems()).isEmpty();
+    }
+
+    @Test
+    void anUpgradedClusterNotesOnceWhenShortOwnersEndAndANewOneHasNone() throws IOException {
+        var site = new Site(1);
+        site.add(1, "");
+        site.found(1, new Founding(77, site.members(), 1, 1));
+        Directory first = site.savedDirectory(1);
+        assertThat(first.releases().shortOwnersEnd()).isZero();
+        site.wipe(1);
+        site.saveDirectory(
+                1,
+                new Directory(
+                        first.cluster(),
+                        first.secret(),
+                        first.placement(),
+                        first.history(),
+                        first.provenance(),
+                        first.layout(),
+                        first.shares(),
+                        first.readOnly(),
+                        new Releases(8, List.of(), Long.MAX_VALUE),
+                        first.revocations(),
+                        first.indexes()));
+
+        site.start(1);
+        site.runFor(5);
+        long end = site.server(1).catalog().shortOwnersEnd();
+        site.crash(1);
+        site.start(1);
+        site.runFor(5);
+
+        assertThat(end).isBetween(Micros.ofSeconds(3_600), Micros.ofSeconds(3_610));
+        assertThat(site.server(1).catalog().shortOwnersEnd()).isEqualTo(end);
+    }
+
+    private static Map<String, ByteBuffer> contentsOf(Disk folder) throws IOException {
+        Map<String, ByteBuffer> contents = new TreeMap<>();
+        for (String name : folder.list()) {
+            try (Disk.File file = folder.open(name)) {
+                ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+                file.read(0, bytes);
+                contents.put(name, bytes.rewind());
+            }
+        }
+        return contents;
     }
 
     @Test

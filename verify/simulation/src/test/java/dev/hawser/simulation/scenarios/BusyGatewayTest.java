@@ -18,10 +18,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway with one lane is short of processor time. */
 class BusyGatewayTest {
-    private final Scenario story = new Scenario(Shapes.of(Shape.plain(1, 1, 1), 1, 500, StoreSettings.DEFAULT));
+    private static final Shape ONE_LANE = Shapes.of(Shape.plain(1, 1, 1), 1, 500, StoreSettings.DEFAULT);
+
+    private Scenario story = new Scenario(ONE_LANE);
     private final List<Outcome<?>> outcomes = new ArrayList<>();
 
     @Test
@@ -69,8 +72,10 @@ class BusyGatewayTest {
                         outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
     }
 
-    @Test
-    void theOnsetOfACrushingOverloadMakesNoViewSoOldThatCallsAreRefusedForIt() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 10_001, 31_001})
+    void theOnsetOfACrushingOverloadMakesNoViewSoOldThatCallsAreRefusedForIt(long seed) {
+        story = new Scenario(ONE_LANE, seed);
         List<SimulatedClient> clients =
                 Stream.generate(story::connect).limit(30).toList();
         story.gateway().process().starve(6_000);

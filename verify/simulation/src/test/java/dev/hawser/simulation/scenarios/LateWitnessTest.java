@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.SharedCounter;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
@@ -18,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group starts from old volumes while the only server that knows better is off. The directory has lost nothing. */
 class LateWitnessTest {
@@ -94,6 +97,35 @@ class LateWitnessTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/a-rollback-without-a-witness.md", withExceptions = AssertionError.class)
+    void theGroupStopsThoughNoWitnessHasSavedTheLostCommit() {
+        List<SimulatedDisk> old = copyDisks();
+        put("lost");
+        putBack(old);
+
+        witness().swapDisk(old.get(old.size() - 1));
+        witness().start();
+        passSeconds(5);
+
+        assertHasStopped();
+    }
+
+    /** The delays lead through the period in which a witness saves, and that in which a leader announces. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, false", "3, 230, false", "3, 460, true", "1, 690, true", "3, 920, true"})
+    void aServerThatIsAskedToStopRightAfterTheCommitIsAWitness(int replicas, int delayMillis, boolean allStop) {
+        cluster = start(replicas);
+        cluster.timeline().runFor(Micros.ofMillis(delayMillis));
+        List<SimulatedDisk> old = copyDisks();
+        put("lost");
+        (allStop ? cluster.servers() : List.of(witness())).forEach(SimulatedServer::stop);
+        cluster.await(() -> !witness().isUp(), Micros.ofSeconds(20), () -> "the witness stops");
+        putBackAndCommit(old);
+
+        assertTheWitnessStopsTheFork();
+    }
+
+    @Test
     void butTheProcessThatMadeTheCommitIsOne() {
         passSeconds(2);
         List<SimulatedDisk> old = copyDisks();
@@ -104,6 +136,23 @@ class LateWitnessTest {
         putBackAndCommit(old);
 
         planner.process().resume();
+        passSeconds(5);
+
+        assertHasStopped();
+    }
+
+    @Test
+    void soIsOneThatHasOnlyWrittenToAShareThatItHasNotOpened() {
+        SimulatedClient crane = cluster.connect(cluster.newClient(0, List.of(gateway())), List.of());
+        SharedCounter moves = await(crane.hawser().remoteAsync("yard")).counter("moves");
+        passSeconds(2);
+        List<SimulatedDisk> old = copyDisks();
+        assertThat(await(crane.hawser().runAsync(tx -> moves.add(tx, 1)))).isInstanceOf(Outcome.Committed.class);
+        passSeconds(1);
+        crane.process().pause(Micros.ofSeconds(600));
+        putBackAndCommit(old);
+
+        crane.process().resume();
         passSeconds(5);
 
         assertHasStopped();

@@ -8,6 +8,7 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
@@ -30,6 +31,7 @@ final class InFlight {
     final Committer from;
     final Tally tally = new Tally();
     final List<Integer> groups;
+    final UsedShare[] shares;
 
     /** What the groups are asked: for their votes, or later to recheck its reads. There is none while it waits for a time round. */
     List<Request> requests = List.of();
@@ -70,13 +72,20 @@ final class InFlight {
     /** Whether it takes room in its groups' windows. */
     boolean isLetThrough;
 
-    InFlight(AttemptId id, EncodedParts parts, Committer from, List<Integer> groups, Runnable afterVerdict) {
+    InFlight(
+            AttemptId id,
+            EncodedParts parts,
+            UsedShare[] shares,
+            Committer from,
+            List<Integer> groups,
+            Runnable afterVerdict) {
         this.id = id;
         this.writes = !parts.writeNothing();
         this.bytes = parts.heldBytes();
         this.from = from;
         this.afterVerdict = afterVerdict;
         this.groups = groups;
+        this.shares = shares;
     }
 
     boolean fitsABundle() {

@@ -1,8 +1,10 @@
 package dev.hawser.server.gateway.lane;
 
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A session, as seen by the parts that carry out its requests. */
 public interface Caller {
     Identity identity();
+
+    /** Tells whether the id is this session's to use and to resolve. */
+    boolean owns(TxId id);
 
     /** Returns the share if the session has it open, or if the directory has it and the session may read it. */
     @Nullable
@@ -32,6 +37,9 @@ public interface Caller {
 
     /** Tells of a commit, and sends a frame that holds it as soon as there can be one. The time must be a server's. */
     void confirm(ToProcess.Committed commit);
+
+    /** Hears that a commit which is being confirmed has used a share that the session does not have open. */
+    void onCommitInUnopened(ShareEntry share);
 
     /** Hurries a frame that reaches the time, and runs the task right after it, or within this call if it has been sent. */
     Timer afterFrame(long time, Runnable task);

@@ -38,6 +38,10 @@ public final class Lateness {
         return isOverworked;
     }
 
+    public boolean isOverATick() {
+        return micros() > tickMicros;
+    }
+
     /** Returns about the longest that a message which is read now may have waited for the lane. */
     long micros() {
         return Math.max(overdueMicros(), recentMicros);

@@ -206,7 +206,8 @@ public final class Outlet {
         flushPosted = false;
     }
 
-    private void flush() {
+    /** Sends what is pending, without waiting for the end of this pass of the loop. */
+    public void flush() {
         if (pending == null) {
             return;
         }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Liveness;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +76,9 @@ final class FullHeaps {
      * Tells whether an id for whose fence there is no room may be resolved by shutting all the older ids of its owner too. That waits until
      * the identity's writes are refused anyway, and nobody may do it to another.
      */
-    boolean allowsWideFence(Identity identity, TxId id) {
-        return identity.owns(id)
-                && identity.mayWriteSomewhere()
+    boolean allowsWideFence(Caller caller, TxId id) {
+        return caller.owns(id)
+                && caller.identity().mayWriteSomewhere()
                 && heap.clusterLevel().isAtLeast(Heap.Level.EXHAUSTED);
     }
 

@@ -245,13 +245,13 @@ final class Requests {
     private void resolve(Resolve resolve, int bytes) {
         // A birth from the future is left to the directory, which waits: this server may only be late to hear the time.
         Identity identity = caller.identity();
-        if (!identity.owns(resolve.id()) && !identity.isAdmin()) {
+        if (!caller.owns(resolve.id()) && !identity.isAdmin()) {
             answerForAnotherOwner(resolve, bytes);
             return;
         }
         Problem problem = origins.admit(resolve.id()) ? null : Origins.TOO_MANY;
         Problem lackOfRoom = problem == null ? chargeFence() : null;
-        boolean isWide = lackOfRoom != null && services.fullHeaps().allowsWideFence(identity, resolve.id());
+        boolean isWide = lackOfRoom != null && services.fullHeaps().allowsWideFence(caller, resolve.id());
         if (admit(resolve.request(), bytes, problem != null || isWide ? problem : lackOfRoom)) {
             services.resolver().resolve(resolve, isWide, answer(resolve.request(), bytes, outcome -> {
                 caller.send(new ToProcess.Resolved(
@@ -285,7 +285,7 @@ final class Requests {
     private void adopt(ToGateway.Adopt adopt, int bytes) {
         ByteReader.require(adopt.adopter() != 0, "an adopter's number is 0");
         Problem problem = null;
-        if (!caller.identity().owns(adopt.id())) {
+        if (!caller.owns(adopt.id())) {
             problem = new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         } else if (!origins.admit(adopt.id())) {
             problem = Origins.TOO_MANY;

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
@@ -26,6 +27,7 @@ import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.lookup.Fetches;
+import dev.hawser.server.gateway.lookup.UnopenedWrites;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
@@ -46,6 +48,7 @@ final class Session implements Caller, Fetches.Reader {
     private final String address;
     private final Consumer<Problem> dismiss;
     private final Bookmarks bookmarks;
+    private final UnopenedWrites unopenedWrites;
     private final FrameStream frames;
     private final Committer committer;
     private final TurnTaker turnTaker;
@@ -94,6 +97,7 @@ final class Session implements Caller, Fetches.Reader {
         this.shortcut = hello.isSecondSession();
         this.bookmarks = new Bookmarks(services.routes(), services.catalog(), number, outlet::send);
         bookmarks.take(hello.bookmarks());
+        this.unopenedWrites = new UnopenedWrites(services.fetches(), this);
         this.frames = new FrameStream(
                 services.routes(),
                 services.pacer(),
@@ -193,6 +197,10 @@ final class Session implements Caller, Fetches.Reader {
         if (!shortcut && services.lateness().isOverworked()) {
             send(new ToProcess.HoldBack());
         }
+        if (services.lateness().isOverATick()) {
+            // The probe has waited in the lane's queue. If its answer did too, the process might give the gateway up.
+            outlet.flush();
+        }
     }
 
     /** Probes queue behind an upload that is large for its link. The process must learn that it is heard all the same. */
@@ -285,6 +293,8 @@ final class Session implements Caller, Fetches.Reader {
     void askAboutBookmarks() {
         if (!bookmarks.askLeaders()) {
             dismiss.accept(Bookmarks.FORGED);
+        } else {
+            unopenedWrites.fetchBookmarks();
         }
     }
 
@@ -383,6 +393,11 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
+    public boolean owns(TxId id) {
+        return identity.owns(id, services.catalog().shortOwnersEnd());
+    }
+
+    @Override
     public Identity identity() {
         return identity;
     }
@@ -444,6 +459,11 @@ final class Session implements Caller, Fetches.Reader {
     @Override
     public void confirm(ToProcess.Committed commit) {
         frames.confirm(commit);
+    }
+
+    @Override
+    public void onCommitInUnopened(ShareEntry share) {
+        unopenedWrites.onCommitIn(share);
     }
 
     @Override

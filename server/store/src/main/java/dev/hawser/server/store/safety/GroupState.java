@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
 public final class GroupState extends GroupView {
-    /** A process or a gateway that has missed more elections than this is taken to be of a lost history. */
-    static final int MAX_ERAS = 16_384;
+    /** The folders of format 8 and before kept only so many eras, and so may lack the first ones. */
+    private static final int ERAS_OF_FORMAT_8 = 16_384;
 
     final LaggingShares objects = new LaggingShares();
     final Ledger ledger = new Ledger();
@@ -194,12 +194,12 @@ public final class GroupState extends GroupView {
     }
 
     private long forgottenThrough() {
-        return eras.all().size() == MAX_ERAS ? eras.all().get(0).firstIndex() - 1 : -1;
+        return eras.all().size() >= ERAS_OF_FORMAT_8 ? eras.all().get(0).firstIndex() - 1 : -1;
     }
 
     void beginEra(long id) {
         // Indexes skip Raft's own entries, and a lost batch may have had one of those that this batch skips.
-        eras = eras.begin(id, index + 1, MAX_ERAS);
+        eras = eras.begin(id, index + 1);
     }
 
     /** Returns the highest time that the group has given out or learned. */
@@ -406,7 +406,11 @@ public final class GroupState extends GroupView {
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
                 heldBytes() - deleteBytes,
-                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
+                2 * deleteBytes
+                        + eras.heldBytes()
+                        + ledger.heldBytes()
+                        + returned.heldBytes()
+                        + retiredGroups.heldBytes());
     }
 
     /** Returns about how much of the heap each share takes, by id. */
