@@ -4,6 +4,7 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedCounter;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
@@ -14,7 +15,9 @@ import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Violation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The power fails, and any number of volumes are rolled back, or one is even empty. Witnesses and processes come into reach at different times. Once all are,
@@ -147,10 +150,7 @@ public final class Rollback {
             } else if (cluster.gateways().stream()
                             .allMatch(gateway -> gateway.catalog().fork() != null)
                     && hasDirectory) {
-                Violation.require(
-                        status.problems().stream()
-                                .anyMatch(problem -> problem.contains("most of its volumes were rolled back")),
-                        () -> "the gateways are closed, and the status says only " + status.problems());
+                judgeClosedGateways(writer, status);
             } else if (hasDirectory) {
                 SimulatedClient reader = cluster.connect(List.of(writer.share));
                 long kept = writer.counterIn(reader).get(reader.hawser().snapshot());
@@ -161,5 +161,22 @@ public final class Rollback {
                                 .formatted(writer.group, writer.client, kept, witnessed));
             }
         }
+    }
+
+    /** There are two groups at most, so the one that has stopped must share a volume with the writer's. */
+    private void judgeClosedGateways(Writer writer, ClusterStatus status) {
+        Layout layout =
+                Objects.requireNonNull(cluster.gateways().get(0).catalog().layout());
+        List<Integer> volumes = layout.group(writer.group).holders();
+        boolean hasReason = layout.dataGroups().stream()
+                .filter(group -> !Collections.disjoint(layout.group(group).holders(), volumes))
+                .anyMatch(group -> status.problems().stream()
+                        .anyMatch(problem -> problem.startsWith("group " + group + " ")
+                                && problem.contains("most of its volumes were rolled back")));
+        Violation.require(hasReason, () -> "the gateways are closed, and the status says only " + status.problems());
+        var opened = cluster.newClient(0).open(List.of(writer.share));
+        timeline.runFor(Micros.ofSeconds(2));
+        Violation.require(
+                !opened.isDone() || opened.isCompletedExceptionally(), () -> "a closed gateway serves " + writer.share);
     }
 }

@@ -230,7 +230,6 @@ class RecoverTest {
         assertThat(reasons(recover(story, 1, 2))).contains("Server 2: Its disk was rolled back");
     }
 
-    /** The only witness has seen one group, and comes when both have logged later times than those that they lack. */
     @Test
     void aRollbackThatOneGroupHasNoticedClosesTheOthersOnItsVolumes() {
         var story = new Scenario(3, 3, 2);
@@ -253,6 +252,7 @@ class RecoverTest {
         assertThat(story.cluster.status().problems()).anyMatch(problem -> problem.contains("rolled back"));
     }
 
+    /** The only witness has seen one group, and comes when both have logged later times than those that they lack. */
     @Test
     void groupsThatHaveGoneOnFromOldVolumesAreAllNamedWithNoTimeThatHidesTheLoss() {
         var story = new Scenario(3, 3, 2);
