@@ -38,6 +38,6 @@ After those cures, all stories ran with their own seed and eight others. These t
 | `BusyGatewayTest.theOnsetOfACrushingOverloadMakesNoViewSoOldThatCallsAreRefusedForIt` | 1 of 12 seeds | The gateway's queue keeps the first probes waiting for over 1.25 s, so a process or two take it for dead, and refuse calls as `UNAVAILABLE` and not as `OVERLOADED`. It was 6 of 12. Counting a confirmation as a sign of life left 3, sending an overdue pulse with any packet left 2, and both leave one, in which a process gets no packet for 1.45 s. The gateway would have to answer probes ahead of attempts, or processes hold back sooner |
 | `GatewayAffinityTest.aLostGroupMakesNoGatewayCopyItsNeighboursShares` | 3 of 16 | In one of them, one gateway holds 23 shares after the outage where it held 21. The cause was not traced |
 
-Both have since been traced: the first to [the gateway](bugs/a-pulse-waits-twice-in-a-late-lane.md), and the second to [the test](changed-tests/core.md).
+Both have since been traced: the first to [the gateway](bugs/a-pulse-waits-twice-in-a-late-lane.md), and the second to [the test](changed-tests/core.md) and [a race](bugs/a-returning-group-makes-needless-copies.md).
 
 Nine seeds seldom show a story that fails once in twenty, so there may be more.

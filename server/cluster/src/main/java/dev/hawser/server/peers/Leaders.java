@@ -40,6 +40,7 @@ public final class Leaders {
         private final long knownSinceMicros = monotonicMicros.getAsLong();
         private volatile @Nullable Leader leader;
         private volatile boolean blamed;
+        private volatile long blamedAtMicros = Long.MIN_VALUE;
         private volatile long appliedIndex;
         private volatile long advancedAtMicros = knownSinceMicros;
 
@@ -102,6 +103,11 @@ public final class Leaders {
         /** Tells whether what needs the group is refused, rather than kept waiting. */
         public boolean isUnreachable() {
             return blamed && silenceMicros.get() > silence.unreachableMicros();
+        }
+
+        /** Tells whether it is unreachable, or was so recently that other servers may have yet to hear of its return. */
+        public boolean wasJustUnreachable() {
+            return isUnreachable() || blamedAtMicros > monotonicMicros.getAsLong() - silence.suspectMicros();
         }
     }
 
@@ -170,6 +176,9 @@ public final class Leaders {
         for (int number : asked) {
             Group group = ownHealthOf(number);
             group.blamed = group.silenceMicros.get() > silence.unreachableMicros() && (group.blamed || !selfIsSuspect);
+            if (group.blamed) {
+                group.blamedAtMicros = monotonicMicros.getAsLong();
+            }
         }
         return leastMicros >= silence.downMicros();
     }

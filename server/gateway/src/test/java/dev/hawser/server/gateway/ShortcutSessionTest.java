@@ -24,6 +24,27 @@ class ShortcutSessionTest {
     private final ScriptedProcess shortcut = main.fork(ToGateway.Hello.Role.SHORTCUT);
 
     @Test
+    void aGatewayCopiesNothingForAProcessThatAsksJustAsALostGroupReturns() {
+        scene.process(scene.yard, scene.berth);
+        var hello = new ToGateway.Hello(
+                ToGateway.VERSION, 0, "", 0, List.of(scene.gate.id()), ToGateway.Hello.Role.PRELOADING);
+        scene.first.up = false;
+        scene.runMillis(4_000);
+        scene.first.up = true;
+        scene.runMillis(200);
+        assertThat(scene.paths.leaders().group(1).isUnreachable()).isFalse();
+
+        var early = new ScriptedProcess(scene);
+        early.say(hello);
+        scene.runMillis(500);
+        var late = new ScriptedProcess(scene);
+        late.say(hello);
+
+        assertThat(early.goodbye()).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+        late.takeOne(ToProcess.Welcome.class);
+    }
+
+    @Test
     void aShortcutGetsNoFramesOnTheBeat() {
         scene.first.commit(yard, Scene.add("k", 1));
         scene.runMillis(1_000);

@@ -3,7 +3,6 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.server.gateway.GatewayReport;
-import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -83,10 +82,8 @@ class GatewayAffinityTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aLostGroupMakesNoGatewayCopyItsNeighboursShares(int group) {
-        // Gateways even out their loads once they are steady, and later drop the copies that this has left unused.
-        story.cluster
-                .timeline()
-                .runFor(AffinitySettings.DEFAULT.steadyMicros() + GatewaySettings.DEFAULT.idleShareMicros());
+        // Gateways even out their loads once they are steady, which makes copies too.
+        story.cluster.timeline().runFor(AffinitySettings.DEFAULT.steadyMicros());
         List<Integer> before = sharesHeld();
 
         Runnable bringBack = story.cluster.silenceGroup(group);

@@ -127,6 +127,11 @@ public final class Routes {
         return paths.leaders().group(group).isUnreachable();
     }
 
+    /** See {@link Leaders.Group#wasJustUnreachable}. */
+    public boolean wasJustUnreachable(int group) {
+        return paths.leaders().group(group).wasJustUnreachable();
+    }
+
     /** See {@link Leaders.Group#onAnswer}. */
     public void onAnswerFrom(int group) {
         paths.leaders().group(group).onAnswer();

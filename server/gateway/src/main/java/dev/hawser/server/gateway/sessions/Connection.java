@@ -343,7 +343,7 @@ final class Connection implements Link.Listener {
     private boolean isUseless(Hello hello, List<ShareEntry> shares) {
         return hello.isSecondSession()
                 && !shares.isEmpty()
-                && shares.stream().allMatch(share -> services.routes().isUnreachable(share.group()));
+                && shares.stream().allMatch(share -> services.routes().wasJustUnreachable(share.group()));
     }
 
     private <T> Answer<T> whileOpen(Consumer<T> nextStep) {
