@@ -50,9 +50,9 @@ class TokensTest {
     private static final int ANSWER_MILLIS = 30;
 
     /** Stands for a message that concerns only its own session, and what that has been granted already. */
-    private static final Predicate<Visit> NEEDS_NO_RIGHT = visit -> false;
+    private static final Predicate<Visit> NEEDS_NO_RIGHT = TokensTest::never;
 
-    private static final Predicate<Visit> FORBIDDEN = visit -> visit.problems().contains(Code.FORBIDDEN);
+    private static final Predicate<Visit> FORBIDDEN = failsWith(Code.FORBIDDEN);
 
     private final Scenario story = new Scenario(1, 1, 1);
     private final SimulatedServer gateway = story.cluster.addServer(false, true);
@@ -115,7 +115,7 @@ class TokensTest {
                         FORBIDDEN),
                 new Row(
                         new ToGateway.Submit(new Attempt(own, 1, 0, time, 0, List.of(write))),
-                        visit -> visit.problems().contains(Code.NO_SUCH_SHARE)),
+                        failsWith(Code.NO_SUCH_SHARE)),
                 new Row(new ToGateway.Adopt(1, admins, 3), FORBIDDEN),
                 new Row(new ToGateway.Resolve(1, admins), FORBIDDEN),
                 new Row(status, FORBIDDEN),
@@ -227,6 +227,14 @@ class TokensTest {
                 .noneMatch(message -> message instanceof ToGroup.Validate
                         || message instanceof ToGroup.KeepLease
                         || message instanceof ToGroup.Fence);
+    }
+
+    private static boolean never(Visit unused) {
+        return false;
+    }
+
+    private static Predicate<Visit> failsWith(Code code) {
+        return visit -> visit.problems().contains(code);
     }
 
     private static <M extends ToProcess> Predicate<Visit> isEmpty(Class<M> reply, Function<M, List<?>> contents) {

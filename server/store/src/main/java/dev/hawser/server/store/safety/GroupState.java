@@ -405,12 +405,8 @@ public final class GroupState extends GroupView {
         long deleteBytes = objects.sum(ShareObjects::deleteBytes);
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
-                heldBytes() - deleteBytes,
-                2 * deleteBytes
-                        + eras.heldBytes()
-                        + ledger.heldBytes()
-                        + returned.heldBytes()
-                        + retiredGroups.heldBytes());
+                heldBytes() - deleteBytes + eras.heldBytes(),
+                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
     }
 
     /** Returns about how much of the heap each share takes, by id. */
