@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** The probe waited in the lane's growing queue. The flush that sends its answer was then put at the end of that queue, which had grown further. We had thought that probes would have to overtake attempts.
 
-**Fix.** A lane that is over a tick late sends the answer at once. The request to hold back goes with it, and so comes sooner too. None of 120 seeds fails.
+**Fix.** A lane that is over a tick late sends the answer at once. The request to hold back goes with it, and so comes sooner too. None of 119 seeds fails.
 
 **Cost.** A late lane sends up to four more packets a second to each process.
 
